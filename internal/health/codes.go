@@ -53,6 +53,7 @@ var (
 	swapMismatched      = Code{"swap_mismatched", warning, "Workers restart in place of swapping. Remove --worker-extension-cls from their command, or try another build of the engine."}
 	transferPacketLoss  = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
 	leaseTTLLimited     = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
+	usageDiskFilling    = Code{"usage_disk_filling", warning, "Collect and delete the routers' rotated usage files, or give them more space."}
 	usageRecordsLost    = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
 )
 
@@ -64,7 +65,7 @@ func ListFleetCodes() []Code {
 	return []Code{
 		recovering, controlStateLost, noVersion, siteLost, streamsStalled, errorRateHigh,
 		healthUnknown, controlNodeDown, controlNotRedundant, foreignRecord, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
-		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, usageRecordsLost,
+		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, usageDiskFilling, usageRecordsLost,
 	}
 }
 

@@ -36,6 +36,9 @@ func (d *diagnosis) checkTraffic() {
 		stalledCount, streamCount := site.GetStalledStreamCount(), max(site.GetActiveStreams(), site.GetStalledStreamCount())
 		return fmt.Sprintf("%d of %d", stalledCount, streamCount), stalledCount >= minStalledStreamCount && 100*stalledCount > maxStalledPercent*streamCount
 	})
+	d.addSiteProblem(usageDiskFilling, "Routers' disks will be full within hours, and their oldest usage records are then deleted", func(site *controlv1.SiteStatus) (string, bool) {
+		return "", site.GetTraffic().GetUsageDiskFilling()
+	})
 	d.addSiteProblem(usageRecordsLost, "Routers cannot write their usage records", func(site *controlv1.SiteStatus) (string, bool) {
 		return "", site.GetTraffic().GetLostUsageRecordCount() > 0 || site.GetTraffic().GetDelayedUsageRecordCount() > 0
 	})

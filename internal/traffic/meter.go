@@ -55,6 +55,7 @@ type Meter struct {
 type counters struct {
 	requestCount, lostRecordCount uint64
 	delayedRecordCount            uint64
+	isUsageDiskFilling            bool
 	errorCounts, rejectionCounts  map[string]uint64
 	firstToken, interToken        histogram
 }
@@ -111,11 +112,11 @@ func (m *Meter) CountLostRecords(recordCount int) {
 	m.totals.lostRecordCount += uint64(recordCount)
 }
 
-// SetDelayedRecordCount sets the usage records that wait for a failing or stalled disk.
-func (m *Meter) SetDelayedRecordCount(recordCount int) {
+// SetUsageLogState sets the usage records that wait for a failing or stalled disk, and whether old ones will soon be deleted.
+func (m *Meter) SetUsageLogState(delayedCount int, isDiskFilling bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.totals.delayedRecordCount = uint64(recordCount)
+	m.totals.delayedRecordCount, m.totals.isUsageDiskFilling = uint64(delayedCount), isDiskFilling
 }
 
 // GetTotals returns the requests that have ended since NewMeter, and those with OutcomeFailed.
@@ -164,6 +165,7 @@ func (s *snapshot) encodeIncrease(earlier *snapshot) *controlv1.TrafficReport {
 		LostUsageRecordCount: s.lostRecordCount - earlier.lostRecordCount,
 
 		DelayedUsageRecordCount: s.delayedRecordCount,
+		UsageDiskFilling:        s.isUsageDiskFilling,
 	}
 }
 

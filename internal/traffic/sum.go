@@ -23,6 +23,7 @@ func SumReports(reports []*controlv1.TrafficReport) *controlv1.Traffic {
 		sum.RejectionRate = new(sum.GetRejectionRate() + addRates(sum.RejectionRates, report.GetRejectionCounts(), seconds))
 		sum.LostUsageRecordCount += report.GetLostUsageRecordCount()
 		sum.DelayedUsageRecordCount += report.GetDelayedUsageRecordCount()
+		sum.UsageDiskFilling = sum.GetUsageDiskFilling() || report.GetUsageDiskFilling()
 		for _, refusal := range report.GetRefusals() {
 			refusalRates[refusalKey{refusal.GetKey(), refusal.GetCode()}] += refusal.GetRate()
 		}

@@ -169,6 +169,8 @@ type TrafficReport struct {
 	LostUsageRecordCount uint64           `protobuf:"varint,8,opt,name=lost_usage_record_count,json=lostUsageRecordCount,proto3" json:"lost_usage_record_count,omitempty"`
 	// The usage records that wait in memory for a failing or stalled disk, at the end of the window.
 	DelayedUsageRecordCount uint64 `protobuf:"varint,9,opt,name=delayed_usage_record_count,json=delayedUsageRecordCount,proto3" json:"delayed_usage_record_count,omitempty"`
+	// The disk will be full within hours, and the oldest usage records are then deleted.
+	UsageDiskFilling bool `protobuf:"varint,10,opt,name=usage_disk_filling,json=usageDiskFilling,proto3" json:"usage_disk_filling,omitempty"`
 	// The most frequent combinations of a key and an error code.
 	Refusals      []*Refusal `protobuf:"bytes,60,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -268,6 +270,13 @@ func (x *TrafficReport) GetDelayedUsageRecordCount() uint64 {
 	return 0
 }
 
+func (x *TrafficReport) GetUsageDiskFilling() bool {
+	if x != nil {
+		return x.UsageDiskFilling
+	}
+	return false
+}
+
 func (x *TrafficReport) GetRefusals() []*Refusal {
 	if x != nil {
 		return x.Refusals
@@ -357,6 +366,8 @@ type Traffic struct {
 	InterToken              *Latency `protobuf:"bytes,9,opt,name=inter_token,json=interToken,proto3" json:"inter_token,omitempty"`
 	LostUsageRecordCount    uint64   `protobuf:"varint,10,opt,name=lost_usage_record_count,json=lostUsageRecordCount,proto3" json:"lost_usage_record_count,omitempty"`
 	DelayedUsageRecordCount uint64   `protobuf:"varint,11,opt,name=delayed_usage_record_count,json=delayedUsageRecordCount,proto3" json:"delayed_usage_record_count,omitempty"`
+	// It is true if it is for any router.
+	UsageDiskFilling bool `protobuf:"varint,12,opt,name=usage_disk_filling,json=usageDiskFilling,proto3" json:"usage_disk_filling,omitempty"`
 	// The most frequent first.
 	Refusals      []*Refusal `protobuf:"bytes,60,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -468,6 +479,13 @@ func (x *Traffic) GetDelayedUsageRecordCount() uint64 {
 		return x.DelayedUsageRecordCount
 	}
 	return 0
+}
+
+func (x *Traffic) GetUsageDiskFilling() bool {
+	if x != nil {
+		return x.UsageDiskFilling
+	}
+	return false
 }
 
 func (x *Traffic) GetRefusals() []*Refusal {
@@ -672,7 +690,7 @@ var File_gulmora_control_v1_health_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/health.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xcd\x06\n" +
+	"\x1fgulmora/control/v1/health.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xfb\x06\n" +
 	"\rTrafficReport\x121\n" +
 	"\x06window\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12U\n" +
@@ -682,7 +700,9 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\x12inter_token_counts\x18\x06 \x03(\rR\x10interTokenCounts\x12[\n" +
 	"\x0ereceived_bytes\x18\a \x03(\v24.gulmora.control.v1.TrafficReport.ReceivedBytesEntryR\rreceivedBytes\x125\n" +
 	"\x17lost_usage_record_count\x18\b \x01(\x04R\x14lostUsageRecordCount\x12;\n" +
-	"\x1adelayed_usage_record_count\x18\t \x01(\x04R\x17delayedUsageRecordCount\x127\n" +
+	"\x1adelayed_usage_record_count\x18\t \x01(\x04R\x17delayedUsageRecordCount\x12,\n" +
+	"\x12usage_disk_filling\x18\n" +
+	" \x01(\bR\x10usageDiskFilling\x127\n" +
 	"\brefusals\x18< \x03(\v2\x1b.gulmora.control.v1.RefusalR\brefusals\x1a>\n" +
 	"\x10ErrorCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -696,7 +716,7 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\aRefusal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\xe0\x06\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\x8e\a\n" +
 	"\aTraffic\x12!\n" +
 	"\frouter_count\x18\x01 \x01(\x03R\vrouterCount\x124\n" +
 	"\x16reporting_router_count\x18\x02 \x01(\x03R\x14reportingRouterCount\x12&\n" +
@@ -713,7 +733,8 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"interToken\x125\n" +
 	"\x17lost_usage_record_count\x18\n" +
 	" \x01(\x04R\x14lostUsageRecordCount\x12;\n" +
-	"\x1adelayed_usage_record_count\x18\v \x01(\x04R\x17delayedUsageRecordCount\x127\n" +
+	"\x1adelayed_usage_record_count\x18\v \x01(\x04R\x17delayedUsageRecordCount\x12,\n" +
+	"\x12usage_disk_filling\x18\f \x01(\bR\x10usageDiskFilling\x127\n" +
 	"\brefusals\x18< \x03(\v2\x1b.gulmora.control.v1.RefusalR\brefusals\x1a=\n" +
 	"\x0fErrorRatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

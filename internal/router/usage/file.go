@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/DeRuina/timberjack"
 
@@ -21,15 +22,18 @@ type LogConfig struct {
 	IsEnabled bool `yaml:"enabled"`
 	// File defaults to usage/usage.jsonl in the data directory.
 	File string `yaml:"file,omitempty"`
-	// FileCount is the number of files kept, the current one included.
+	// FileCount is the number of files kept, the current one included. 0 keeps them while the disk has room.
 	FileCount int `yaml:"file_count"`
 }
 
-// DefaultLogConfig keeps about 2.5 million records.
-func DefaultLogConfig() LogConfig { return LogConfig{IsEnabled: true, FileCount: 10} }
+// DefaultLogConfig keeps records while the disk has room.
+func DefaultLogConfig() LogConfig { return LogConfig{IsEnabled: true} }
 
 // Validate reports the first invalid key.
 func (c LogConfig) Validate() error {
+	if c.FileCount == 0 {
+		return nil
+	}
 	return core.CheckRange("file_count", c.FileCount, 2, maxFileCount)
 }
 
@@ -44,8 +48,9 @@ type rotatingFile struct {
 	path      string
 	fileCount int
 	// writer is nil before the first Write. opened is nil unless the file that it has opened existed before.
-	writer *timberjack.Logger
-	opened fs.FileInfo
+	writer      *timberjack.Logger
+	opened      fs.FileInfo
+	writtenSize atomic.Int64
 	syncer
 }
 
@@ -53,9 +58,12 @@ func (f *rotatingFile) Write(data []byte) (int, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	writtenSize, err := f.appendData(data)
+	f.writtenSize.Add(int64(writtenSize))
 	f.trackWriteLocked(f.path, data[:writtenSize])
 	return writtenSize, err
 }
+
+func (f *rotatingFile) takeWrittenSize() int64 { return f.writtenSize.Swap(0) }
 
 // appendData opens the path again if a collector or a rotation has replaced its file. It then ends a line
 // that an earlier process left incomplete, so that it does not corrupt the next record.
@@ -66,7 +74,7 @@ func (f *rotatingFile) appendData(data []byte) (int, error) {
 	}
 	isFirst := f.writer == nil
 	f.closeWriter()
-	f.writer, f.opened = &timberjack.Logger{Filename: f.path, MaxSize: fileSizeMiB, MaxBackups: f.fileCount - 1}, info
+	f.writer, f.opened = &timberjack.Logger{Filename: f.path, MaxSize: fileSizeMiB, MaxBackups: max(f.fileCount-1, 0)}, info
 	if isFirst && err == nil && hasPartialLine(f.path, info.Size()) {
 		if _, err := f.writer.Write([]byte{'\n'}); err != nil {
 			f.closeWriter()

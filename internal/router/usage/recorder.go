@@ -3,6 +3,7 @@
 package usage
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -73,6 +75,9 @@ type Recorder struct {
 	meter   *traffic.Meter
 	metrics *metrics
 	log     *recordLog // Nil if it is disabled.
+	// retention runs only for a log without a FileCount.
+	retention     retention
+	stopRetention context.CancelFunc
 
 	dialer       *transport.Dialer
 	countLimiter *rate.Limiter
@@ -85,8 +90,16 @@ func NewRecorder(options Options) *Recorder {
 		meter: traffic.NewMeter(time.Now()), metrics: newMetrics(), dialer: options.Dialer, countLimiter: rate.NewLimiter(countBytesPerSecond, countBytesPerSecond),
 	}
 	options.Metrics.MustRegister(recorder.metrics)
+	ctx, stopRetention := context.WithCancel(context.Background())
+	recorder.stopRetention = stopRetention
 	if options.Log.IsEnabled {
-		recorder.log = startLog(options.Log.openFile(options.DataDirectory), options.Router, options.Logger, func(recordCount int) {
+		file := options.Log.openFile(options.DataDirectory)
+		if options.Log.FileCount == 0 {
+			recorder.retention = retention{path: file.path, getFreeBytes: disk.System{}.GetFreeBytes, takeWrittenSize: file.takeWrittenSize, logger: options.Logger}
+			// Close does not wait for it, because a disk may hang.
+			go recorder.retention.run(ctx)
+		}
+		recorder.log = startLog(file, options.Router, options.Logger, func(recordCount int) {
 			recorder.meter.CountLostRecords(recordCount)
 			recorder.metrics.lostRecords.Add(float64(recordCount))
 		})
@@ -137,13 +150,14 @@ func (r *Recorder) RecordRejectedConnection(code string) {
 func (r *Recorder) CompleteReport(report *controlv1.SiteReport) {
 	report.RequestCount, report.ErrorCount = r.meter.GetTotals()
 	if r.log != nil {
-		r.meter.SetDelayedRecordCount(r.log.countDelayedRecords())
+		r.meter.SetUsageLogState(r.log.countDelayedRecords(), r.retention.isDiskFilling.Load())
 	}
 	report.Traffic = r.meter.SampleReport(time.Now(), report.GetReceivedBytes())
 }
 
 // Close writes the remaining records.
 func (r *Recorder) Close() {
+	r.stopRetention()
 	r.counts.Wait()
 	if r.log != nil {
 		r.log.close()
