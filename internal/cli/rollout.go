@@ -44,7 +44,7 @@ func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context,
 		if isBaking(rollout) && rollout.GetEnded() == nil && !f.urgent {
 			command.PrintErrf("The bake of %s continues unchanged. `gulmora rollout promote --urgent` ends it.\n", rollout.GetVersion())
 		}
-		if err == nil && !f.detach {
+		if err == nil && !f.detach && (rollout.GetUpload() == nil || rollout.GetEnded() == nil) {
 			rollout, err = followRollout(command, client, rollout)
 		}
 		if err != nil {
@@ -88,11 +88,16 @@ passed, and 1 if the rollout aborts or rolls back, or another command makes it
 --stage-only.
 Interrupting the command leaves the rollout running. Running it again follows
 the same rollout. Before the first wave, that also replaces its options, except
---urgent, --accept-shedding and --withdraw-sites.`,
-		Example:           "  gulmora rollout start v2\n  gulmora rollout start v2 --canary 1% --bake 2m\n  gulmora rollout start v2 --stage-only --bandwidth-limit 2Gbit",
+--urgent, --accept-shedding and --withdraw-sites.
+
+With --push, the version stages while it uploads, and commits only once two origins,
+or the only one, have it on disk. Until then, a failed or interrupted push aborts
+the rollout, and --detach waits. Running the command again resumes both.`,
+		Example:           "  gulmora rollout start v2\n  gulmora rollout start v2 --push ./weights\n  gulmora rollout start v2 --canary 1% --bake 2m\n  gulmora rollout start v2 --stage-only --bandwidth-limit 2Gbit",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeNames((*controlv1.Status).GetVersions),
 	}
+	pushing := bindRolloutPush(command)
 	var canary units.Share
 	command.Flags().Var(&canary, "canary", "move only this share of the clients, such as 1%, until the bake has passed (default the control nodes' canary)")
 	bakeTime := command.Flags().Duration("bake", 0, "compare the versions for this long; 0 skips it (default the control nodes' bake, or 2m with a canary)")
@@ -116,6 +121,9 @@ the same rollout. Before the first wave, that also replaces its options, except
 		}
 		if command.Flags().Changed("max-delay") {
 			options.MaxDelay = durationpb.New(*maxDelay)
+		}
+		if pushing.request != nil {
+			return pushing.startRollout(client, options)
 		}
 		return client.StartRollout(ctx, core.VersionName(arguments[0]), options)
 	})

@@ -36,13 +36,13 @@ func (c *Coordinator) RenewUpload(rolloutID uint64) (*controlv1.Rollout, error) 
 	return c.leader.copyRollout(rollout, now), nil
 }
 
-// abortAbandonedUpload gives a new or starved leader a full uploadTimeout.
+// abortAbandonedUpload gives a repeated command, and a new or starved leader, a full uploadTimeout.
 func (s step) abortAbandonedUpload() {
 	switch uploading := s.state.GetUploadingRollout(); {
 	case uploading == nil:
 	case uploading.GetId() != s.upload.rolloutID:
 		s.upload = uploadRenewal{uploading.GetId(), s.now}
-	case s.now.Sub(max(s.upload.receivedAt, s.electedAt)) >= uploadTimeout:
+	case s.now.Sub(max(s.upload.receivedAt, s.electedAt, s.rolloutAppendedAt)) >= uploadTimeout:
 		s.proposeAbort(uploading, fmt.Sprintf("its push has been silent for %v; %s", uploadTimeout, controlapi.UploadRemedy))
 	}
 }

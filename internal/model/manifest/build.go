@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bufferpool"
 )
 
 // DefaultChunkSize is the chunk size in bytes when Options has none.
@@ -72,9 +75,17 @@ func Build(ctx context.Context, directory string, options Options) (*Manifest, e
 	return source.BuildManifest(ctx, options, func(int64) {})
 }
 
-// BuildManifest hashes the files. It calls addProgress concurrently with the
-// length of each hashed block.
+// BuildManifest is HashFiles for a caller that does not read the blocks again.
 func (s *Source) BuildManifest(ctx context.Context, options Options, addProgress func(byteCount int64)) (*Manifest, error) {
+	hashed, err := s.HashFiles(ctx, options, addProgress)
+	if err != nil {
+		return nil, err
+	}
+	return hashed.Manifest, nil
+}
+
+// HashFiles builds the manifest. It calls addProgress concurrently with the length of each hashed block.
+func (s *Source) HashFiles(ctx context.Context, options Options, addProgress func(byteCount int64)) (*HashedSource, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -86,6 +97,7 @@ func (s *Source) BuildManifest(ctx context.Context, options Options, addProgress
 	header := l.encode()
 	m := &Manifest{layout: l, encoded: make([]byte, len(header)+l.BlockCount()*core.DigestSize)}
 	m.blockDigests = m.encoded[copy(m.encoded, header):]
+	hashed := &HashedSource{Source: s, Manifest: m, checksums: make([]uint32, l.BlockCount()), isReread: make([]atomic.Bool, l.BlockCount())}
 
 	err = visitBlocks(ctx, m, func(index int, buffer []byte) error {
 		data, err := s.ReadExtent(m.LocateBlock(index), buffer)
@@ -94,6 +106,7 @@ func (s *Source) BuildManifest(ctx context.Context, options Options, addProgress
 		}
 		digest := m.algorithm.Sum(data)
 		copy(m.blockDigests[index*core.DigestSize:], digest[:])
+		hashed.checksums[index] = crc32.ChecksumIEEE(data)
 		addProgress(int64(len(data)))
 		return nil
 	})
@@ -104,36 +117,19 @@ func (s *Source) BuildManifest(ctx context.Context, options Options, addProgress
 		return nil, err
 	}
 	m.digest = SHA256.Sum(m.encoded)
-	return m, nil
-}
-
-// ReadBlock reads a block of m, which is the source's manifest, into buffer. It hashes
-// the block again, because a file can change without a change of its revision.
-func (s *Source) ReadBlock(m *Manifest, index int, buffer []byte) ([]byte, error) {
-	extent := m.LocateBlock(index)
-	data, err := s.ReadExtent(extent, buffer)
-	if err == nil && !m.MatchesBlock(index, data) {
-		err = fmt.Errorf("%w: %q was modified at offset %d", ErrSourceChanged, m.Files()[extent.FileIndex].Path, extent.Offset)
-	}
-	return data, err
-}
-
-// CheckBlocks calls ReadBlock for every block of m.
-func (s *Source) CheckBlocks(ctx context.Context, m *Manifest) error {
-	return visitBlocks(ctx, m, func(index int, buffer []byte) error {
-		_, err := s.ReadBlock(m, index, buffer)
-		return err
-	})
+	return hashed, nil
 }
 
 // visitBlocks calls visit with a buffer that fits the block, concurrently for different chunks, until the first error.
 func visitBlocks(ctx context.Context, m *Manifest, visit func(index int, buffer []byte) error) error {
+	var buffers bufferpool.Pool
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxHashConcurrency))
 	for chunkIndex := 0; chunkIndex < m.ChunkCount() && groupCtx.Err() == nil; chunkIndex++ {
 		group.Go(func() error {
 			blocks := m.BlocksOfChunk(chunkIndex)
-			buffer := make([]byte, m.BlockLength(blocks.Start))
+			buffer := buffers.GetBuffer(m.BlockLength(blocks.Start))
+			defer buffers.PutBuffer(buffer)
 			for index := blocks.Start; index < blocks.End; index++ {
 				if err := visit(index, buffer); err != nil {
 					return err

@@ -151,9 +151,10 @@ func isCopyOfVersion(ctx context.Context, origin originv1connect.OriginServiceCl
 	if err != nil || !slices.Equal(m.Files(), source.Files()) {
 		return false
 	}
-	candidate, buffer := model{source: source, manifest: m}, make([]byte, m.BlockSize())
+	buffer := make([]byte, m.BlockSize())
 	for position := range comparedBlockCount {
-		if _, err := candidate.source.ReadBlock(candidate.manifest, position*m.BlockCount()/comparedBlockCount, buffer); err != nil {
+		index := position * m.BlockCount() / comparedBlockCount
+		if data, err := source.ReadExtent(m.LocateBlock(index), buffer); err != nil || !m.MatchesBlock(index, data) {
 			return false
 		}
 	}

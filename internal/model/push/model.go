@@ -18,12 +18,6 @@ import (
 	"github.com/gulmora/gulmora/internal/model/release"
 )
 
-// model is a hashed model directory.
-type model struct {
-	source   *manifest.Source
-	manifest *manifest.Manifest
-}
-
 func scanSource(ctx context.Context, location string, selection manifest.Selection) (_ *manifest.Source, err error) {
 	var storage manifest.Storage
 	if objectstore.IsURL(location) {
@@ -39,7 +33,7 @@ func scanSource(ctx context.Context, location string, selection manifest.Selecti
 
 // prepareModel scans, checks and hashes the request's directory. A version that the fleet already has
 // passes every check, because it must stay repairable, and an edit would change its digest.
-func (c Client) prepareModel(ctx context.Context, request Request, registry *controlv1.Registry) (*model, error) {
+func (c Client) prepareModel(ctx context.Context, request Request, registry *controlv1.Registry) (*manifest.HashedSource, error) {
 	source, scanErr := scanSource(ctx, request.Directory, manifest.SelectVisible)
 	if registered := findVersion(registry.GetVersions(), request.Name); registered != nil && (scanErr != nil || len(source.ExcludedPaths()) > 0) {
 		if legacy := findLegacyModel(ctx, request, registered, source); legacy != nil {
@@ -55,7 +49,7 @@ func (c Client) prepareModel(ctx context.Context, request Request, registry *con
 	}
 	hashCtx, cancelHashing := context.WithCancel(ctx)
 	defer cancelHashing()
-	var hashed *model
+	var hashed *manifest.HashedSource
 	var hashing errgroup.Group
 	hashing.Go(func() (err error) {
 		hashed, err = hashSource(hashCtx, request, source)
@@ -72,7 +66,7 @@ func (c Client) prepareModel(ctx context.Context, request Request, registry *con
 	switch {
 	case refusal == nil:
 		return hashed, hashErr
-	case hashErr != nil || !slices.Contains(knownDigests, hashed.manifest.Digest()):
+	case hashErr != nil || !slices.Contains(knownDigests, hashed.Manifest.Digest()):
 		return nil, refusal
 	}
 	request.ReportWarning(fmt.Errorf("the fleet already has this version, but a new one would be refused: %w", refusal))
@@ -80,12 +74,12 @@ func (c Client) prepareModel(ctx context.Context, request Request, registry *con
 }
 
 // findLegacyModel returns the files that an earlier release has stored as registered, if the directory has them and visible does not.
-func findLegacyModel(ctx context.Context, request Request, registered *controlv1.Version, visible *manifest.Source) *model {
+func findLegacyModel(ctx context.Context, request Request, registered *controlv1.Version, visible *manifest.Source) *manifest.HashedSource {
 	source, err := scanSource(ctx, request.Directory, manifest.SelectLegacy)
 	if err != nil || source.TotalBytes() != registered.GetSizeBytes() || visible != nil && slices.Equal(source.Files(), visible.Files()) {
 		return nil
 	}
-	if hashed, err := hashSource(ctx, request, source); err == nil && hashed.manifest.Digest() == controlapi.GetDigest(registered) {
+	if hashed, err := hashSource(ctx, request, source); err == nil && hashed.Manifest.Digest() == controlapi.GetDigest(registered) {
 		return hashed
 	}
 	return nil
@@ -104,16 +98,15 @@ func checkSource(request Request, source *manifest.Source) error {
 	return nil
 }
 
-func hashSource(ctx context.Context, request Request, source *manifest.Source) (*model, error) {
+func hashSource(ctx context.Context, request Request, source *manifest.Source) (*manifest.HashedSource, error) {
 	var mutex sync.Mutex
 	progress := Progress{Step: HashStep, TotalBytes: source.TotalBytes()}
-	m, err := source.BuildManifest(ctx, request.Manifest, func(byteCount int64) {
+	return source.HashFiles(ctx, request.Manifest, func(byteCount int64) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		progress.DoneBytes += byteCount
 		request.ReportProgress(progress)
 	})
-	return &model{source: source, manifest: m}, err
 }
 
 // listKnownDigests returns the digest that is registered as name, or else the complete, unregistered copies that have sizeBytes.

@@ -1,7 +1,8 @@
 // Package push publishes a model directory: it hashes the files, uploads the
 // blocks that the origins lack, and registers the version with the control
 // group. A version is registered only after it is fsynced on two origins, or on
-// the fleet's only origin. Repeating a push resumes it.
+// the fleet's only origin. Repeating a push resumes it. A rollout can stage
+// the version meanwhile, and commits only after the registration.
 package push
 
 import (
@@ -12,8 +13,6 @@ import (
 	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
@@ -29,8 +28,6 @@ const DefaultStallTimeout = 30 * time.Second
 
 // HashStep is the name of the first step of a push.
 const HashStep = "hash"
-
-const requiredCopyCount = 2
 
 // Request describes a push.
 type Request struct {
@@ -116,6 +113,18 @@ func NewClient(control *client.Client) Client {
 
 // Publish pushes a directory, and returns its manifest.
 func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifest, error) {
+	p, err := c.preparePublication(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.storeAndConfirm(ctx); err != nil {
+		return nil, err
+	}
+	return p.model.Manifest, nil
+}
+
+// preparePublication does the part of a push that changes nothing in the fleet.
+func (c Client) preparePublication(ctx context.Context, request Request) (*publication, error) {
 	request.applyDefaults()
 	if err := request.Validate(); err != nil {
 		return nil, err
@@ -136,36 +145,12 @@ func (c Client) Publish(ctx context.Context, request Request) (*manifest.Manifes
 	if err != nil {
 		return nil, err
 	}
-	digest := model.manifest.Digest()
+	digest := model.Manifest.Digest()
 	if bound := findBinding(before.GetRegistry(), request.Name); bound != nil && controlapi.GetDigest(bound) != digest {
 		return nil, fmt.Errorf("version %q has digest %s, and this push has %s: a name never changes its content, chunk size or block size, so choose another name",
 			request.Name, controlapi.GetDigest(bound).Short(), digest.Short())
 	}
-	var holders []*upload
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		holders, err = c.storeCopies(groupCtx, request, model, nil)
-		return err
-	})
-	// A write through a memory mapping changes no file's times, and the upload skips the blocks that the origins have.
-	if !objectstore.IsURL(request.Directory) {
-		group.Go(func() error { return model.source.CheckBlocks(groupCtx, model.manifest) })
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if err := model.source.CheckUnchanged(); err != nil {
-		return nil, err
-	}
-	if err := c.Control.RegisterVersion(ctx, request.Name, digest, model.manifest.TotalBytes()); err != nil {
-		return nil, fmt.Errorf("register version %q: %w", request.Name, err)
-	}
-	// Until the registration, a removal could delete the copies, and their origins could leave the fleet.
-	if _, err := c.storeCopies(ctx, request, model, holders); err != nil {
-		return nil, fmt.Errorf("confirm the copies after the registration; repeat the push: %w", err)
-	}
-	request.History.recordPush(digest, request.Directory)
-	return model.manifest, nil
+	return &publication{client: c, request: request, model: model, clusterVersion: before.GetClusterVersion()}, nil
 }
 
 // findBinding returns the version that a name has, or had before its removal.
@@ -184,62 +169,4 @@ func findVersion(versions []*controlv1.Version, name core.VersionName) *controlv
 		}
 	}
 	return nil
-}
-
-// storeCopies uploads to the required number of origins concurrently, and returns those uploads. When an
-// origin fails, the next unused one replaces it. holders is nil before the version's
-// registration, and afterward the earlier result, whose origins come first.
-func (c Client) storeCopies(ctx context.Context, request Request, model *model, holders []*upload) ([]*upload, error) {
-	state, err := c.Control.GetLatestDesiredState(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if holders != nil && findVersion(state.GetRegistry().GetVersions(), request.Name) == nil {
-		return nil, fmt.Errorf("version %q was removed during the push", request.Name)
-	}
-	origins := controlapi.ListMembers(state.GetRegistry(), core.RoleOrigin)
-	if len(origins) == 0 {
-		return nil, errors.New("the fleet has no origin: add one with `gulmora node add`")
-	}
-	unused := make(chan *upload, len(origins))
-	shared := &transfer{model: model, request: request, state: state, codings: make(chan []coding, 1)}
-	shared.codings <- nil
-	var others []*upload
-	for _, origin := range origins {
-		next := &upload{transfer: shared, client: c, origin: origin, position: controlapi.GetPosition(nil, state)}
-		if index := slices.IndexFunc(holders, func(holder *upload) bool { return holder.origin.Name == origin.Name }); index >= 0 {
-			next.continueFrom(holders[index])
-			unused <- next
-		} else {
-			others = append(others, next)
-		}
-	}
-	for _, next := range others {
-		unused <- next
-	}
-	close(unused)
-	stored := make([]*upload, min(requiredCopyCount, len(origins)))
-	group, ctx := errgroup.WithContext(ctx)
-	for index := range stored {
-		group.Go(func() (err error) {
-			stored[index], err = storeOneCopy(ctx, unused)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("store version %q on %d of %d origins: %w", request.Name, len(stored), len(origins), err)
-	}
-	return stored, nil
-}
-
-func storeOneCopy(ctx context.Context, unused <-chan *upload) (*upload, error) {
-	var failures error
-	for next := range unused {
-		err := next.run(ctx)
-		if err == nil || errors.Is(err, manifest.ErrSourceChanged) {
-			return next, err
-		}
-		failures = errors.Join(failures, fmt.Errorf("origin %s: %w", next.origin.Name, err))
-	}
-	return nil, cmp.Or(failures, errors.New("every other origin failed"))
 }

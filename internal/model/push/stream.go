@@ -103,7 +103,7 @@ func parseBlock(frameType frame.Type, payload []byte) (block Block, err error) {
 // blockSender is the client's end of a block stream.
 type blockSender struct {
 	connection net.Conn
-	model      *model
+	model      *manifest.HashedSource
 	coding     coding
 	// takeBlock reports whether a block of a batch must still be sent.
 	takeBlock   func(index int) bool
@@ -135,7 +135,7 @@ func (s blockSender) sendBatches(ctx context.Context, batches <-chan []int) erro
 func (s blockSender) close() { _ = s.connection.Close() }
 
 func (s blockSender) writeFrames(batches <-chan []int) error {
-	buffer := make([]byte, s.model.manifest.BlockSize())
+	buffer := make([]byte, s.model.Manifest.BlockSize())
 	var encoded []byte
 	for batch := range batches {
 		for _, index := range batch {
@@ -143,7 +143,7 @@ func (s blockSender) writeFrames(batches <-chan []int) error {
 			if !hasTaken {
 				continue
 			}
-			data, err := s.model.source.ReadBlock(s.model.manifest, index, buffer)
+			data, err := s.model.ReadBlock(index, buffer)
 			if err != nil {
 				return err
 			}
@@ -160,12 +160,12 @@ func (s blockSender) writeFrames(batches <-chan []int) error {
 
 // buildFrame overwrites buffer with a block's frame, which is plain unless coding shortens it.
 func (s blockSender) buildFrame(buffer []byte, index int, data []byte) (encoded []byte, dataSize int) {
-	digest, base := s.model.manifest.Digest(), controlapi.GetDigest(s.coding.base)
+	digest, base := s.model.Manifest.Digest(), controlapi.GetDigest(s.coding.base)
 	startFrame := func(frameType frame.Type) []byte {
 		return binary.BigEndian.AppendUint32(append(frame.AppendHeader(buffer[:0], frameType, blockHeaderSize+len(data)), digest[:]...), uint32(index))
 	}
 	if s.coding.encoder != nil {
-		encoded, err := s.coding.encoder.EncodeBlock(append(startFrame(frameCodedBlock), base[:]...), s.model.manifest.LocateBlock(index), data)
+		encoded, err := s.coding.encoder.EncodeBlock(append(startFrame(frameCodedBlock), base[:]...), s.model.Manifest.LocateBlock(index), data)
 		if dataSize = len(encoded) - frame.HeaderSize - codedHeaderSize; err == nil && dataSize < len(data) {
 			frame.SetLength(encoded)
 			return encoded, dataSize

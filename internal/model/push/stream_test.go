@@ -15,7 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/frame"
 )
 
-func generateModel(t *testing.T, directory string) *model {
+func generateModel(t *testing.T, directory string) *manifest.HashedSource {
 	require.NoError(t, synthetic.Generate(t.Context(), directory, synthetic.Options{Size: 100_000}))
 	generated, err := Client{}.prepareModel(t.Context(), Request{Directory: directory, ReportProgress: func(Progress) {}}, nil)
 	require.NoError(t, err)
@@ -30,7 +30,7 @@ func TestStreamReturnsRejectionToSender(t *testing.T) {
 	served := make(chan error)
 	go func() {
 		served <- ServeStream(server, func(block Block) error {
-			if block.Index == 4 || block.Version != model.manifest.Digest() || !model.manifest.MatchesBlock(block.Index, block.Data) {
+			if block.Index == 4 || block.Version != model.Manifest.Digest() || !model.Manifest.MatchesBlock(block.Index, block.Data) {
 				return errors.New("disk is full")
 			}
 			received = append(received, block.Index)

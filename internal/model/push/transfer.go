@@ -22,7 +22,7 @@ type coding struct {
 
 // transfer is what the uploads of one model share.
 type transfer struct {
-	*model
+	model   *manifest.HashedSource
 	request Request
 	state   *controlv1.DesiredState
 
@@ -30,9 +30,18 @@ type transfer struct {
 	// virtual time advance while an upload waits for another's call to an origin.
 	codings chan []coding
 
+	// firstMissing receives the blocks that the first origin to answer lacks.
+	firstMissing chan *bitset.BitSet
+
 	mutex sync.Mutex
 	// claimed has the blocks that some upload has taken.
 	claimed bitset.BitSet
+}
+
+func newTransfer(p *publication, state *controlv1.DesiredState) *transfer {
+	t := &transfer{model: p.model, request: p.request, state: state, codings: make(chan []coding, 1), firstMissing: make(chan *bitset.BitSet, 1)}
+	t.codings <- nil
+	return t
 }
 
 // listCodings returns the result of the first upload's chooseCodings. The others wait for it.
@@ -47,12 +56,12 @@ func (t *transfer) listCodings(ctx context.Context, origin originv1connect.Origi
 
 // chooseCodings returns the best coding, and then those that depend on less.
 func (t *transfer) chooseCodings(ctx context.Context, origin originv1connect.OriginServiceClient, missing *bitset.BitSet) []coding {
-	plan := blockcoder.ChoosePlan(t.manifest, missing, t.source, nil)
+	plan := blockcoder.ChoosePlan(t.model.Manifest, missing, t.model, nil)
 	codings := []coding{{encoder: plan.Encoder}, {}}
 	if !plan.HasTensors {
 		return codings
 	}
-	candidates := listBaseCandidates(ctx, t.request, t.state, t.manifest.Digest())
+	candidates := listBaseCandidates(ctx, t.request, t.state, t.model.Manifest.Digest())
 	ctx, cancel := context.WithTimeout(ctx, t.request.StallTimeout/2)
 	defer cancel()
 	bases := selectBases(ctx, origin, candidates)
@@ -63,7 +72,7 @@ func (t *transfer) chooseCodings(ctx context.Context, origin originv1connect.Ori
 	for index, base := range bases {
 		readers[index] = base.source
 	}
-	plan = blockcoder.ChoosePlan(t.manifest, missing, t.source, readers)
+	plan = blockcoder.ChoosePlan(t.model.Manifest, missing, t.model, readers)
 	if plan.BaseIndex < 0 {
 		return codings
 	}

@@ -140,7 +140,7 @@ func (u *upload) beginPush(ctx context.Context) error {
 		}
 		u.position, u.isCopyLost = controlapi.GetPosition(nil, state), false
 	}
-	m := u.manifest
+	m := u.model.Manifest
 	ctx, cancel := context.WithTimeout(ctx, u.request.StallTimeout+time.Duration(m.TotalBytes()/minRehashRate)*time.Second)
 	defer cancel()
 	digest := m.Digest()
@@ -157,7 +157,7 @@ func (u *upload) beginPush(ctx context.Context) error {
 func (u *upload) fetchState(ctx context.Context) (missing *bitset.BitSet, err error) {
 	ctx, cancel := context.WithTimeout(ctx, u.request.StallTimeout)
 	defer cancel()
-	digest := u.manifest.Digest()
+	digest := u.model.Manifest.Digest()
 	response, err := newOriginClient(u.client.Dialer, u.origin).GetCopy(ctx, connect.NewRequest(&originv1.GetCopyRequest{Digest: digest[:]}))
 	if err != nil {
 		u.isCopyLost = u.isCopyLost || connect.CodeOf(err) == connect.CodeNotFound
@@ -171,10 +171,15 @@ func (u *upload) fetchState(ctx context.Context) (missing *bitset.BitSet, err er
 	}
 	u.lastCopy = state
 	u.request.ReportProgress(Progress{
-		Step: string(u.origin.Name), DoneBytes: state.GetVerifiedBytes(), TotalBytes: u.manifest.TotalBytes(),
+		Step: string(u.origin.Name), DoneBytes: state.GetVerifiedBytes(), TotalBytes: u.model.Manifest.TotalBytes(),
 		WireBytes: u.wireBytes.Load(), Base: core.VersionName(u.coding.base.GetName()),
 	})
-	return bitset.From(response.Msg.GetMissingBlocks()), nil
+	missing = bitset.From(response.Msg.GetMissingBlocks())
+	select {
+	case u.firstMissing <- missing:
+	default:
+	}
+	return missing, nil
 }
 
 // waitForExchange returns the blocks that the origin lacks, once sending them is
@@ -184,7 +189,7 @@ func (u *upload) waitForExchange(ctx context.Context) (missing *bitset.BitSet, e
 	requiredBytes, windowBytes := int64(0), int64(u.directRate*exchangeWindow.Seconds())
 	for {
 		missing, err = u.fetchState(ctx)
-		if err != nil || u.directRate == 0 || int64(missing.Count())*int64(u.manifest.BlockSize()) <= windowBytes/4 {
+		if err != nil || u.directRate == 0 || int64(missing.Count())*int64(u.model.Manifest.BlockSize()) <= windowBytes/4 {
 			return missing, err
 		}
 		if time.Now().After(windowEnd) {
@@ -228,7 +233,7 @@ func (u *upload) sendBlocks(ctx context.Context, missing *bitset.BitSet) error {
 			u.wireBytes.Add(int64(wire))
 		},
 	}
-	batches := groupBlocks(u.manifest, missing)
+	batches := groupBlocks(u.model.Manifest, missing)
 	if u.directRate > 0 {
 		slices.Reverse(batches) // Origins fetch in ascending order.
 	}
