@@ -36,6 +36,19 @@ func TestModelUsageErrors(t *testing.T) {
 	}
 }
 
+func TestPushFlagsOfARolloutAreChecked(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"v2 --base in":                  "--base needs --push",
+		"v2 --push=":                    "--push is empty",
+		"../v2 --push in":               `name "../v2" must be`,
+		"v2 --push in --block-size 1MB": "must be a power of two",
+	} {
+		var errorOutput strings.Builder
+		require.Equal(t, exitUsage, Execute(t.Context(), strings.Fields("rollout start "+arguments), io.Discard, &errorOutput), arguments)
+		require.Contains(t, errorOutput.String(), expected)
+	}
+}
+
 func TestModelCommandsOnRealCluster(t *testing.T) {
 	lab := labtest.Start(t, labtest.Options{Topology: labtest.NewTopology()})
 	cache := t.TempDir()

@@ -1,0 +1,172 @@
+// Package rolloutpush_test tests `rollout start --push` on whole fleets.
+package rolloutpush_test
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/control"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/net/memnet"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/origin"
+	"github.com/gulmora/gulmora/internal/router"
+	"github.com/gulmora/gulmora/internal/worker"
+)
+
+const (
+	modelSize    = 2 << 20
+	slotCount    = 10
+	waitTimeout  = 3 * time.Minute
+	pollInterval = 100 * time.Millisecond
+)
+
+// fleet runs every role in virtual time. The upload to origin1, in the worker's site, is much faster than any transfer to origin2.
+type fleet struct {
+	*nodetest.Fleet
+	t        *testing.T
+	controls []core.Member
+	nodes    map[core.NodeName]*node.Node
+	stops    map[core.NodeName]func()
+	operator *client.Client
+	// directory has the files of v2.
+	directory string
+}
+
+// startFleet returns a fleet that has no version. hasSpareOrigin adds origin3 to the worker's site.
+func startFleet(t *testing.T, nodes *nodetest.Fleet, hasSpareOrigin bool) *fleet {
+	f := &fleet{Fleet: nodes, t: t, nodes: map[core.NodeName]*node.Node{}, stops: map[core.NodeName]func(){}, directory: filepath.Join(t.TempDir(), "model")}
+	require.NoError(t, synthetic.Generate(t.Context(), f.directory, synthetic.Options{Size: modelSize}))
+	f.Network.SetLink(nodetest.ClientSite, "east", memnet.Link{Latency: time.Millisecond, BytesPerSecond: modelSize / 4})
+	for _, site := range []core.SiteName{nodetest.ClientSite, "east"} {
+		f.Network.SetLink(site, "west", memnet.Link{Latency: 50 * time.Millisecond, BytesPerSecond: modelSize / 30})
+	}
+	addNode := func(name core.NodeName, role core.Role, site core.SiteName) (member core.Member) {
+		f.nodes[name], member = f.NewNode(name, role, site)
+		if role == core.RoleWorker {
+			member.SlotCount = slotCount
+		}
+		return member
+	}
+	for _, name := range []core.NodeName{"control1", "control2", "control3"} {
+		f.controls = append(f.controls, addNode(name, core.RoleControl, "east"))
+	}
+	members := append(slices.Clone(f.controls), addNode("router", core.RoleRouter, "east"), addNode("worker", core.RoleWorker, "east"),
+		addNode("origin1", core.RoleOrigin, "east"), addNode("origin2", core.RoleOrigin, "west"))
+	if hasSpareOrigin {
+		members = append(members, addNode("origin3", core.RoleOrigin, "east"))
+	}
+	for _, member := range members {
+		self := f.nodes[member.Name]
+		self.Config.Controls = f.controls
+		if member.Role == core.RoleControl {
+			require.NoError(t, control.Bootstrap(self.Config.DataDir, member.Name, members))
+		}
+		f.stops[member.Name] = nodetest.Start(t, func(ctx context.Context) error { return runRole(ctx, self) })
+	}
+	f.operator = client.New(f.NewOperatorDialer(), f.controls)
+	f.waitForStatus("the cluster version is 6", func(status *controlv1.Status) bool { return status.GetClusterVersion() >= core.ClusterVersion6 })
+	return f
+}
+
+func runRole(ctx context.Context, self *node.Node) error {
+	switch self.Identity.Role {
+	case core.RoleControl:
+		return control.Run(ctx, self, control.DefaultConfig(), control.Dependencies{})
+	case core.RoleOrigin:
+		return origin.Run(ctx, self, origin.DefaultConfig(), origin.Dependencies{})
+	case core.RoleWorker:
+		config := worker.DefaultConfig()
+		config.SlotCount, config.Engine.Type = slotCount, worker.EngineFake
+		return worker.Run(ctx, self, config, worker.Dependencies{})
+	default:
+		listener, err := self.Network.Listen(nodetest.GetHost(self).GetAddress(8000))
+		if err != nil {
+			return err
+		}
+		return router.Run(ctx, self, router.DefaultConfig(), router.Dependencies{ClientListener: listener})
+	}
+}
+
+func (f *fleet) waitForStatus(description string, matches func(*controlv1.Status) bool) *controlv1.Status {
+	f.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		status, err := f.operator.GetStatus(f.t.Context(), &controlv1.GetStatusRequest{})
+		if err == nil && matches(status) {
+			return status
+		}
+		require.True(f.t, time.Now().Before(deadline), "timed out until %s: %v, %v", description, status, err)
+	}
+}
+
+func (f *fleet) waitForEnd() *controlv1.Status {
+	f.t.Helper()
+	return f.waitForStatus("the rollout ends", func(status *controlv1.Status) bool { return status.GetRollout().GetEnded() != nil })
+}
+
+// runningPush is one run of the command.
+type runningPush struct {
+	host   *memnet.Host
+	cancel context.CancelFunc
+	result chan error
+}
+
+// startPush uses a releaser's credential.
+func (f *fleet) startPush() runningPush {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	started := runningPush{host: f.Network.AddHost(nodetest.ClientSite), cancel: cancel, result: make(chan error, 1)}
+	credentials, err := pki.Load(f.Issue(pki.Identity{Name: "pipeline", Role: core.RoleReleaser}))
+	require.NoError(f.t, err)
+	dialer, err := transport.NewDialer(credentials, transport.NetworkConfig{Override: started.host})
+	require.NoError(f.t, err)
+	f.t.Cleanup(dialer.Close)
+	go func() {
+		releaser := client.New(dialer, f.controls)
+		_, _, err := push.NewClient(releaser).PublishAndRollOut(ctx, push.Request{Directory: f.directory, Name: "v2"}, push.RolloutRequest{Control: releaser})
+		started.result <- err
+	}()
+	return started
+}
+
+// requireCommit checks that the rollout commits, and only with two durable copies.
+func (f *fleet) requireCommit(running runningPush) {
+	f.t.Helper()
+	f.waitForStatus("the commit", func(status *controlv1.Status) bool { return status.GetEpoch() > 0 })
+	reports, err := push.NewClient(f.operator).ListCopies(f.t.Context())
+	require.NoError(f.t, err)
+	state, err := f.operator.GetLatestDesiredState(f.t.Context())
+	require.NoError(f.t, err)
+	copyCount := 0
+	for _, report := range reports {
+		for _, stored := range report.Copies {
+			if stored.GetComplete() && slices.Equal(stored.GetDigest(), state.GetCurrent().GetDigest()) {
+				copyCount++
+			}
+		}
+	}
+	require.GreaterOrEqual(f.t, copyCount, 2)
+	require.NoError(f.t, <-running.result)
+	require.Equal(f.t, controlv1.RolloutState_ROLLOUT_STATE_ACTIVE, f.waitForEnd().GetRollout().GetState())
+}
+
+// requireAbort checks that the rollout aborts with a reason that matches pattern, and that the name is not bound.
+func (f *fleet) requireAbort(pattern string) {
+	f.t.Helper()
+	status := f.waitForEnd()
+	require.Equal(f.t, controlv1.RolloutState_ROLLOUT_STATE_ABORTED, status.GetRollout().GetState())
+	require.Regexp(f.t, pattern, status.GetRollout().GetReason())
+	require.Zero(f.t, status.GetEpoch())
+	require.Empty(f.t, status.GetVersions())
+}
