@@ -4,7 +4,7 @@
 // The caller of a Holder must:
 //
 //  1. Call NewRequest whenever IsRenewalDue, with a clock reading from before
-//     the request is sent, and send the request to a control node. Requests may
+//     the request is sent, pass it to CompressReport, and send it to a control node. Requests may
 //     overlap, and may be lost, duplicated or reordered.
 //  2. Pass each response to HandleResponse, with a reading from after it arrived.
 //  3. Pass each state that any control node pushes to HandleDesiredState.

@@ -19,6 +19,8 @@ const (
 	// fewer than minRenewalsPerTTL.
 	RenewalInterval   = time.Second
 	minRenewalsPerTTL = 4
+	// renewalGapPerWorker separates the renewals that a site's changing capacity causes, so that they do not grow with its size.
+	renewalGapPerWorker = 500 * time.Microsecond
 	// maxPendingRequests is how many later requests make a response too old to use.
 	maxPendingRequests = 256
 )
@@ -32,7 +34,10 @@ type Holder struct {
 
 	lease   Lease
 	desired *controlv1.DesiredState
-	record  *controlv1.EpochRecord
+	// siteWorkers, which is sorted, and registeredSlots are derived from desired's registry.
+	siteWorkers     []string
+	registeredSlots int64
+	record          *controlv1.EpochRecord
 	// States with a lower log index than stateIndex are ignored.
 	stateIndex uint64
 	// seenIndex is the highest log index of any message.
@@ -52,6 +57,7 @@ type Holder struct {
 	nextRenewal         clock.Deadline
 	reportedCapacity    *controlv1.SiteCapacity
 	reportedWorkerCount int
+	reports             reportEncoder
 }
 
 // pendingRequest is a renewal that has no response yet.
@@ -110,8 +116,16 @@ func (h *Holder) ObserveReport(report *controlv1.SiteReport) {
 		h.RequestRenewal()
 	}
 	capacity := controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())
-	if !proto.Equal(capacity, h.reportedCapacity) && (h.permitsCommit(capacity) || h.permitsCommit(h.reportedCapacity)) {
+	permits, permitted := h.permitsCommit(capacity), h.permitsCommit(h.reportedCapacity)
+	hasFallen := capacity.GetVerifiedSlots() < h.reportedCapacity.GetVerifiedSlots() || capacity.GetReadySlots() < h.reportedCapacity.GetReadySlots()
+	switch {
+	case proto.Equal(capacity, h.reportedCapacity) || !permits && !permitted:
+	case h.reports.omitsWorkers && !hasFallen:
+		// The gate takes the best report of a site, so it learns of a rise from the reporter.
+	case permits != permitted:
 		h.RequestRenewal()
+	default:
+		h.nextRenewal.Duration = min(h.nextRenewal.Duration, time.Duration(len(h.siteWorkers))*renewalGapPerWorker)
 	}
 }
 
@@ -119,13 +133,10 @@ func (h *Holder) hasWorkerMajority(workerCount int) bool {
 	return controlapi.HasWorkerMajority(h.desired.GetRegistry(), string(h.site), workerCount)
 }
 
-// PermitsCommit reports whether the latest request lets a wave pass this site's gate.
-func (h *Holder) PermitsCommit() bool { return h.permitsCommit(h.reportedCapacity) }
-
 // permitsCommit reports whether a wave is expected and capacity passes this site's gate.
 func (h *Holder) permitsCommit(capacity *controlv1.SiteCapacity) bool {
 	return (h.desired.GetTarget() != nil || controlapi.AreCohortsSplit(h.desired)) &&
-		controlapi.MeetsGate(capacity.GetVerifiedSlots(), controlapi.SumRegisteredSlots(h.desired.GetRegistry(), h.site))
+		controlapi.MeetsGate(capacity.GetVerifiedSlots(), h.registeredSlots)
 }
 
 // Relinquish ends the lease permanently. The next request tells the control group.
@@ -184,6 +195,7 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 		return
 	}
 	delete(h.pendingRequests, response.GetSequence())
+	h.handleReportResponse(response)
 	h.seenIndex = max(h.seenIndex, response.GetLogIndex())
 	if response.GetDesiredState() == nil {
 		h.enterRecovery(response.GetLogIndex())
@@ -239,7 +251,11 @@ func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 		}
 		return
 	}
+	previous := h.desired
 	h.desired, h.divergence = controlapi.MergeDesiredState(h.desired, desired), nil
+	if registry := h.desired.GetRegistry(); registry != previous.GetRegistry() {
+		h.readRegistry(registry)
+	}
 	h.stateIndex = desired.GetLogIndex()
 	h.seenIndex = max(h.seenIndex, h.stateIndex)
 	h.isRecovering = false
@@ -249,7 +265,34 @@ func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 		h.lease.revoke()
 	}
 	h.record = controlapi.AdvanceRecordedRegistry(controlapi.AdvanceEpochRecord(h.record, desired, h.name), h.desired)
-	h.RequestRenewal()
+	if !h.reports.omitsWorkers || !differsOnlyInAssignments(previous, h.desired) {
+		h.RequestRenewal()
+	}
+}
+
+func (h *Holder) readRegistry(registry *controlv1.Registry) {
+	h.siteWorkers, h.registeredSlots = nil, controlapi.SumRegisteredSlots(registry, h.site)
+	for _, member := range registry.GetMembers() {
+		if member.GetSite() == string(h.site) && member.GetRole() == string(core.RoleWorker) {
+			h.siteWorkers = append(h.siteWorkers, member.GetName())
+		}
+	}
+}
+
+// differsOnlyInAssignments reports whether current changes nothing that a lease or the gate depends on.
+func differsOnlyInAssignments(previous, current *controlv1.DesiredState) bool {
+	before, after := previous.ProtoReflect(), current.ProtoReflect()
+	fields := after.Descriptor().Fields()
+	for index := range fields.Len() {
+		switch field := fields.Get(index); field.Name() {
+		case "log_index", "assignments", "registry":
+		default:
+			if !before.Get(field).Equal(after.Get(field)) {
+				return false
+			}
+		}
+	}
+	return previous.GetRegistry() == current.GetRegistry()
 }
 
 // isWithdrawn reports whether a rollout waits for the end of this site's leases.

@@ -151,7 +151,7 @@ func (f *fleet) runStep() {
 			request := s.holder.NewRequest(f.now, s.sampleReport())
 			request.PersistedTtlLimitIndex = s.holder.GetEpochRecord().GetTtlLimit().GetLogIndex()
 			if !f.omitsWorkerReports {
-				request.WorkersHash = 1
+				request.WorkersId = 1
 			}
 			f.Renew(request, func(response *controlv1.RenewResponse, _ error) { s.holder.HandleResponse(f.now, response) })
 		}
@@ -189,10 +189,15 @@ func (f *fleet) runUntil(condition func(latest *controlv1.Rollout) bool) time.Du
 	return f.now.Boot.Sub(start)
 }
 
-func (f *fleet) execute(text string) {
+// submitCommand queues a command, which the next step proposes.
+func (f *fleet) submitCommand(text string) {
 	command := &controlv1.Command{}
 	require.NoError(f.t, prototext.Unmarshal(fmt.Appendf(nil, `idempotency_key: "%d" %s`, f.position.Index, text), command))
 	f.Execute(&controlv1.ExecuteRequest{Command: command}, func(_ *controlv1.ExecuteResponse, err error) { require.NoError(f.t, err) })
+}
+
+func (f *fleet) execute(text string) {
+	f.submitCommand(text)
 	f.runStep()
 }
 

@@ -39,9 +39,9 @@ func (s step) proposeTTLLimit() {
 	s.appendToLog(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_SetTtlLimit{SetTtlLimit: limit}}})
 }
 
-func (l *leader) recordPersistedLimits(request *controlv1.RenewRequest) {
+func (l *leader) recordPersistedLimits(request *controlv1.RenewRequest, workers []*controlv1.WorkerReport) {
 	l.recordPersistedLimit(request.GetRenewal().GetRouter(), request.GetPersistedTtlLimitIndex())
-	for _, worker := range request.GetReport().GetWorkers() {
+	for _, worker := range workers {
 		l.recordPersistedLimit(worker.GetName(), worker.GetEpochRecord().GetTtlLimit().GetLogIndex())
 	}
 }

@@ -47,7 +47,7 @@ func TestOutdatedSumOfAnotherRouterMakesNoWorkerReady(t *testing.T) {
 	f.beforeStep = func() {
 		f.advanceModel()
 		if slow.HandleDesiredState(f.NewWatchResponse("s0", 0).GetDesiredState()); slow.IsRenewalDue(f.now) {
-			// Without WorkersHash, the leader gets only the sums.
+			// Without WorkersId, the leader gets only the sums.
 			f.Renew(slow.NewRequest(f.now, outdated), func(response *controlv1.RenewResponse, _ error) { slow.HandleResponse(f.now, response) })
 		}
 	}

@@ -54,7 +54,6 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	c.leader.discardDivergentCapacity(request)
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
-	c.leader.recordPersistedLimits(request)
 	if isFleetRecord := c.leader.collectSiteRecords(request); isFleetRecord && c.leader.checkPosition(request) == nil {
 		c.restoreAccess(request)
 	}
@@ -115,7 +114,7 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 		response.DesiredState = &controlv1.DesiredState{LogIndex: stateIndex}
 	}
 	if view := l.routers[renewal.GetRouter()]; view != nil {
-		response.WorkersHash = view.workersHash
+		l.assignReporter(view, response, now)
 	}
 	if requester := l.leadership.Requester; l.state.IsRecovering() {
 		response.RecoveryRequester = &controlv1.Credential{Name: string(requester.Name), Generation: requester.CredentialGeneration}

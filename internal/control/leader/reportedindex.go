@@ -7,7 +7,8 @@ import (
 
 // recordSiteIndexes runs on every member, also without a leader or a log.
 func (c *Coordinator) recordSiteIndexes(request *controlv1.RenewRequest) {
-	c.highestReportedIndex = max(c.highestReportedIndex, request.GetRenewal().GetSeenIndex(), request.GetPosition().GetLogIndex())
+	c.highestReportedIndex = max(c.highestReportedIndex, request.GetRenewal().GetSeenIndex(), request.GetPosition().GetLogIndex(),
+		request.GetCoverage().GetHighestLogIndex())
 	for _, worker := range request.GetReport().GetWorkers() {
 		c.recordReportedIndex(worker.GetEpochRecord())
 	}

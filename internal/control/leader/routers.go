@@ -21,10 +21,9 @@ type routerView struct {
 	history    historyCheck
 	// firstReceivedAt is when this incarnation began to renew without a gap.
 	firstReceivedAt clock.Instant
-	// workers can be from an earlier request than report.
-	workers           []*controlv1.WorkerReport
-	workersHash       uint64
-	workersReceivedAt clock.Instant
+	// tokenIntervals is the latest SiteReport.TokenIntervalMicroseconds. It and report can be from earlier requests than renewal.
+	tokenIntervals map[string]uint32
+	workerView
 }
 
 // siteWorker is a registered worker that a router reports.
@@ -55,11 +54,15 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	} else if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
 		view.firstReceivedAt = queued.receivedAt.Boot
 	}
-	view.renewal, view.receivedAt, view.report = renewal, queued.receivedAt.Boot, queued.request.GetReport()
-	view.roundTrip, view.diskError = queued.request.GetRoundTrip().AsDuration(), queued.request.GetDiskError()
-	if hash := queued.request.GetWorkersHash(); hash != 0 {
-		view.workers, view.workersHash, view.workersReceivedAt = view.report.GetWorkers(), hash, view.receivedAt
+	view.renewal, view.receivedAt = renewal, queued.receivedAt.Boot
+	if report := queued.request.GetReport(); report != nil {
+		view.report = report
+		if !queued.request.GetOmitsTokenIntervals() {
+			view.tokenIntervals = report.GetTokenIntervalMicroseconds()
+		}
 	}
+	view.roundTrip, view.diskError = queued.request.GetRoundTrip().AsDuration(), queued.request.GetDiskError()
+	l.recordPersistedLimits(queued.request, l.updateWorkerView(view, queued.request))
 }
 
 // findHolderView returns the view of holder's incarnation, or nil.
@@ -98,7 +101,7 @@ func (l *leader) getLongestRoundTrip(now clock.Instant) time.Duration {
 }
 
 // getSiteView returns the view of one of the site's running routers, or an empty view. It
-// prefers a fresh one, then the one that reaches the most workers, then the last to report them.
+// prefers a fresh one, then the one that reaches the most workers, then a reporter, then the last to report them.
 func (l *leader) getSiteView(site state.Site, now clock.Instant) *routerView {
 	best := &routerView{}
 	for _, router := range site.Routers {
@@ -106,7 +109,8 @@ func (l *leader) getSiteView(site state.Site, now clock.Instant) *routerView {
 		if view == nil {
 			continue
 		}
-		isBetter := cmp.Or(cmp.Compare(len(view.workers), len(best.workers)), cmp.Compare(view.workersReceivedAt, best.workersReceivedAt)) >= 0
+		isBetter := cmp.Or(cmp.Compare(len(view.workers), len(best.workers)), cmp.Compare(min(len(view.lists), 1), min(len(best.lists), 1)),
+			cmp.Compare(view.workersReceivedAt, best.workersReceivedAt)) >= 0
 		if isFresh := l.hasFreshWorkers(view, now); isFresh != l.hasFreshWorkers(best, now) {
 			isBetter = isFresh
 		}
@@ -119,7 +123,7 @@ func (l *leader) getSiteView(site state.Site, now clock.Instant) *routerView {
 
 // hasFreshWorkers reports whether view has worker reports, and its request was not delayed beyond reportLifetime.
 func (l *leader) hasFreshWorkers(view *routerView, now clock.Instant) bool {
-	return view.workersHash != 0 && view.renewal.GetSeenIndex() >= l.getOldestFreshIndex(now)
+	return view.knowsWorkers && view.workersSeenIndex >= l.getOldestFreshIndex(now)
 }
 
 // listSiteWorkers returns the site's running workers, in the order of the report.

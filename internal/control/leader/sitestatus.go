@@ -32,7 +32,7 @@ type siteObservation struct {
 func (l *leader) observeSite(site state.Site, now clock.Instant) *siteObservation {
 	desired := l.state.GetDesiredState()
 	o := &siteObservation{Site: site, view: l.getSiteView(site, now), workers: l.listSiteWorkers(site, now)}
-	o.knowsWorkers = len(o.workers) == len(site.Workers) || o.view.workersHash != 0 && !traffic.IsWarmingUp(o.view.report.GetTraffic())
+	o.knowsWorkers = len(o.workers) == len(site.Workers) || o.view.knowsWorkers && !traffic.IsWarmingUp(o.view.report.GetTraffic())
 	o.servedDigests = [][]byte{desired.GetCurrent().GetDigest()}
 	for _, group := range controlapi.ListLaggingGroups(desired) {
 		o.servedDigests = append(o.servedDigests, group.GetVersion().GetDigest())
@@ -77,7 +77,7 @@ func (o *siteObservation) computeInterTokenSeconds(worker string) *float64 {
 	var sum time.Duration
 	routerCount := 0
 	for _, view := range o.runningViews {
-		if microseconds := view.report.GetTokenIntervalMicroseconds()[worker]; microseconds > 0 {
+		if microseconds := view.tokenIntervals[worker]; microseconds > 0 {
 			sum += time.Duration(microseconds) * time.Microsecond
 			routerCount++
 		}

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/workerdelta"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -16,22 +18,46 @@ const clientCohortCount = 5
 type receivedRenewal struct {
 	request    *controlv1.RenewRequest
 	receivedAt clock.Instant
-	// workers is also set if request omits them because they have not changed.
-	workers []*controlv1.WorkerReport
+	// workers and load are also set if request omits them because they are recent. hasWorkers is false if another router reports those.
+	workers    []*controlv1.WorkerReport
+	hasWorkers bool
+	load       *controlv1.LoadReport
+	// lists has every list of workers that the router has sent to this leader.
+	lists []workerdelta.List
 }
 
 // Renew records which load the leader can know of.
 func (a *checkedApplication) Renew(request *controlv1.RenewRequest, reply func(*controlv1.RenewResponse, error)) {
 	renewal := request.GetRenewal()
-	previous, workers := a.renewals[renewal.GetRouter()], request.GetReport().GetWorkers()
-	known := previous.request.GetRenewal()
-	if request.GetWorkersHash() == 0 && renewal.GetIncarnation() == known.GetIncarnation() {
-		workers = previous.workers
-	}
+	received := a.renewals[renewal.GetRouter()]
+	known := received.request.GetRenewal()
 	if a.node.leadership.IsLeader && (renewal.GetIncarnation() != known.GetIncarnation() || renewal.GetSequence() > known.GetSequence()) {
-		a.renewals[renewal.GetRouter()] = receivedRenewal{request, a.node.Now().Boot, workers}
+		received.request, received.receivedAt, received.load = request, a.node.Now().Boot, cmp.Or(request.GetReport().GetLoad(), received.load)
+		a.updateWorkers(&received)
+		a.renewals[renewal.GetRouter()] = received
 	}
 	a.Coordinator.Renew(request, reply)
+}
+
+// updateWorkers sets the workers of received from its request.
+func (a *checkedApplication) updateWorkers(received *receivedRenewal) {
+	request := received.request
+	received.hasWorkers = !request.GetCoverage().GetOmitsWorkers()
+	list := workerdelta.List{ID: request.GetWorkersId(), Workers: request.GetReport().GetWorkers()}
+	if delta := request.GetWorkerDelta(); delta != nil {
+		var err error
+		if list, err = workerdelta.Apply(received.lists, delta); err != nil {
+			a.node.world.statistics["report: delta without its base"]++
+			return
+		}
+		a.node.world.statistics["report: delta"]++
+	}
+	if !received.hasWorkers {
+		a.node.world.statistics["report: left to another router"]++
+	}
+	if list.ID != 0 {
+		received.workers, received.lists = list.Workers, append(received.lists, list)
+	}
 }
 
 // countReportedStreams returns the load of one cohort.
@@ -39,22 +65,25 @@ func (a *checkedApplication) countReportedStreams() int {
 	streamCount, now := 0, a.node.Now().Boot
 	for name, renewal := range a.renewals {
 		hasClients := now.Sub(renewal.receivedAt) < reportLifetime && !renewal.request.GetRenewal().GetRelinquished()
-		if hasClients && controlapi.FindMember(a.GetState().GetDesiredState().GetRegistry(), name) != nil {
-			streamCount += int(renewal.request.GetReport().GetLoad().GetCohortStreamCounts()[0])
+		if hasClients && renewal.load != nil && controlapi.FindMember(a.GetState().GetDesiredState().GetRegistry(), name) != nil {
+			streamCount += int(renewal.load.GetCohortStreamCounts()[0])
 		}
 	}
 	return streamCount
 }
 
-// listVisibleWorkers returns, by worker name, the reports of each worker that all fresh renewals of its live, undrained site list.
+// listVisibleWorkers returns, by worker name, the reports of each worker that all reporters of its live, undrained site list.
 func (a *checkedApplication) listVisibleWorkers() map[core.NodeName][]*controlv1.WorkerReport {
 	visible, now := map[core.NodeName][]*controlv1.WorkerReport{}, a.node.Now().Boot
 	for _, listed := range a.node.world.sites {
 		reports, renewalCount, isLive := map[string][]*controlv1.WorkerReport{}, 0, false
 		for _, source := range listed.routers {
 			if renewal, isKnown := a.renewals[string(source.Name)]; isKnown && now.Sub(renewal.receivedAt) < reportLifetime {
-				renewalCount++
 				isLive = isLive || a.isLiveHolder(renewal.request.GetRenewal())
+				if !renewal.hasWorkers {
+					continue
+				}
+				renewalCount++
 				for _, report := range renewal.workers {
 					reports[report.GetName()] = append(reports[report.GetName()], report)
 				}

@@ -74,7 +74,7 @@ func (r *router) renewIfDue() {
 
 func (r *router) sendRenewal() {
 	request := r.holder.NewRequest(r.Now(), r.sampleReport())
-	request.WorkersHash = request.GetRenewal().GetSequence()
+	r.holder.CompressReport(r.Now(), request)
 	request.PersistedTtlLimitIndex = r.record.GetTtlLimit().GetLogIndex()
 	r.site.renewedAt = r.world.now
 	if r.delaysRelease && request.GetRenewal().GetReleasedBelowEpoch() != 0 {

@@ -139,6 +139,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 		"cutover: scheduled to active", "cutover: releasing to active", "cutover: release_canceled to active",
 		"cutover: released in a later attempt", "wave: later", "wave: interrupting", "every control disk replaced",
 		"site withdrawn", "site readmitted", "wave: without a withdrawn site",
+		"report: delta", "report: delta without its base", "report: left to another router",
 	}
 	for _, kind := range listFaultKinds() {
 		names = append(names, "fault: "+kind.name)

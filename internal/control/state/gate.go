@@ -136,3 +136,11 @@ func (g Gate) listShares() []*controlv1.SiteShare {
 	}
 	return shares
 }
+
+// FindSite returns the named site, or a zero value.
+func (s *State) FindSite(name string) Site {
+	if index, found := searchSites(s.sites, name); found {
+		return s.sites[index]
+	}
+	return Site{}
+}

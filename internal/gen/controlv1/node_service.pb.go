@@ -166,9 +166,16 @@ func (x *Renewal) GetSurrenderIndex() uint64 {
 type RenewRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Renewal *Renewal               `protobuf:"bytes,1,opt,name=renewal,proto3" json:"renewal,omitempty"`
-	Report  *SiteReport            `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
-	// Hash of report.workers, or 0 if they are omitted.
-	WorkersHash uint64 `protobuf:"fixed64,3,opt,name=workers_hash,json=workersHash,proto3" json:"workers_hash,omitempty"`
+	// From cluster version 6, absent if the caller has just sent one.
+	Report *SiteReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// Identifies report.workers, or is 0 if they are omitted.
+	WorkersId uint64 `protobuf:"fixed64,3,opt,name=workers_id,json=workersId,proto3" json:"workers_id,omitempty"`
+	// These three are absent below cluster version 6, and during a recovery.
+	Coverage *WorkerCoverage `protobuf:"bytes,80,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Replaces report.workers.
+	WorkerDelta *WorkerDelta `protobuf:"bytes,81,opt,name=worker_delta,json=workerDelta,proto3" json:"worker_delta,omitempty"`
+	// The leader keeps the caller's earlier report.token_interval_microseconds.
+	OmitsTokenIntervals bool `protobuf:"varint,82,opt,name=omits_token_intervals,json=omitsTokenIntervals,proto3" json:"omits_token_intervals,omitempty"`
 	// Registry.log_index of the caller's registry.
 	RegistryIndex uint64 `protobuf:"varint,4,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	// DesiredState.log_index of the caller's state.
@@ -243,11 +250,32 @@ func (x *RenewRequest) GetReport() *SiteReport {
 	return nil
 }
 
-func (x *RenewRequest) GetWorkersHash() uint64 {
+func (x *RenewRequest) GetWorkersId() uint64 {
 	if x != nil {
-		return x.WorkersHash
+		return x.WorkersId
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetCoverage() *WorkerCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetWorkerDelta() *WorkerDelta {
+	if x != nil {
+		return x.WorkerDelta
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetOmitsTokenIntervals() bool {
+	if x != nil {
+		return x.OmitsTokenIntervals
+	}
+	return false
 }
 
 func (x *RenewRequest) GetRegistryIndex() uint64 {
@@ -346,8 +374,10 @@ type RenewResponse struct {
 	// Absent if the renewal is refused.
 	Grant   *Grant `protobuf:"bytes,5,opt,name=grant,proto3" json:"grant,omitempty"`
 	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Hash of the worker reports that the leader has from this router.
-	WorkersHash uint64 `protobuf:"fixed64,7,opt,name=workers_hash,json=workersHash,proto3" json:"workers_hash,omitempty"`
+	// The ID of the latest worker reports that the leader has from this router, or 0.
+	WorkersId uint64 `protobuf:"fixed64,7,opt,name=workers_id,json=workersId,proto3" json:"workers_id,omitempty"`
+	// Another router reports every worker that this one reaches.
+	OmitWorkers bool `protobuf:"varint,80,opt,name=omit_workers,json=omitWorkers,proto3" json:"omit_workers,omitempty"`
 	// From the leader's receipt of the request until this response.
 	ProcessingTime *durationpb.Duration `protobuf:"bytes,8,opt,name=processing_time,json=processingTime,proto3" json:"processing_time,omitempty"`
 	// The maximum of RenewRequest.round_trip over the running routers.
@@ -430,11 +460,18 @@ func (x *RenewResponse) GetRefusal() string {
 	return ""
 }
 
-func (x *RenewResponse) GetWorkersHash() uint64 {
+func (x *RenewResponse) GetWorkersId() uint64 {
 	if x != nil {
-		return x.WorkersHash
+		return x.WorkersId
 	}
 	return 0
+}
+
+func (x *RenewResponse) GetOmitWorkers() bool {
+	if x != nil {
+		return x.OmitWorkers
+	}
+	return false
 }
 
 func (x *RenewResponse) GetProcessingTime() *durationpb.Duration {
@@ -954,11 +991,15 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\frelinquished\x18\a \x01(\bR\frelinquished\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0fsurrender_index\x18P \x01(\x04R\x0esurrenderIndex\"\x8b\x06\n" +
+	"\x0fsurrender_index\x18P \x01(\x04R\x0esurrenderIndex\"\xbf\a\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
-	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12!\n" +
-	"\fworkers_hash\x18\x03 \x01(\x06R\vworkersHash\x12%\n" +
+	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12\x1d\n" +
+	"\n" +
+	"workers_id\x18\x03 \x01(\x06R\tworkersId\x12>\n" +
+	"\bcoverage\x18P \x01(\v2\".gulmora.control.v1.WorkerCoverageR\bcoverage\x12B\n" +
+	"\fworker_delta\x18Q \x01(\v2\x1f.gulmora.control.v1.WorkerDeltaR\vworkerDelta\x122\n" +
+	"\x15omits_token_intervals\x18R \x01(\bR\x13omitsTokenIntervals\x12%\n" +
 	"\x0eregistry_index\x18\x04 \x01(\x04R\rregistryIndex\x12\x1f\n" +
 	"\vstate_index\x18\x05 \x01(\x04R\n" +
 	"stateIndex\x128\n" +
@@ -973,15 +1014,17 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"disk_error\x18H \x01(\tR\tdiskError\x122\n" +
 	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\x12*\n" +
 	"\x11needs_first_lease\x18x \x01(\bR\x0fneedsFirstLease\x12.\n" +
-	"\x13open_recovery_index\x18y \x01(\x04R\x11openRecoveryIndex\"\xfb\x03\n" +
+	"\x13open_recovery_index\x18y \x01(\x04R\x11openRecoveryIndex\"\x9a\x04\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x12E\n" +
 	"\rdesired_state\x18\x04 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12/\n" +
 	"\x05grant\x18\x05 \x01(\v2\x19.gulmora.control.v1.GrantR\x05grant\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\x12!\n" +
-	"\fworkers_hash\x18\a \x01(\x06R\vworkersHash\x12B\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1d\n" +
+	"\n" +
+	"workers_id\x18\a \x01(\x06R\tworkersId\x12!\n" +
+	"\fomit_workers\x18P \x01(\bR\vomitWorkers\x12B\n" +
 	"\x0fprocessing_time\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eprocessingTime\x12G\n" +
 	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\x12M\n" +
 	"\x12recovery_requester\x18x \x01(\v2\x1e.gulmora.control.v1.CredentialR\x11recoveryRequester\"\xf8\x01\n" +
@@ -1052,53 +1095,57 @@ var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*SiteCapacity)(nil),              // 10: gulmora.control.v1.SiteCapacity
 	(*EpochRecord)(nil),               // 11: gulmora.control.v1.EpochRecord
 	(*SiteReport)(nil),                // 12: gulmora.control.v1.SiteReport
-	(*durationpb.Duration)(nil),       // 13: google.protobuf.Duration
-	(*Registry)(nil),                  // 14: gulmora.control.v1.Registry
-	(*ServingState)(nil),              // 15: gulmora.control.v1.ServingState
-	(*HistoryPosition)(nil),           // 16: gulmora.control.v1.HistoryPosition
-	(*Access)(nil),                    // 17: gulmora.control.v1.Access
-	(*DesiredState)(nil),              // 18: gulmora.control.v1.DesiredState
-	(*Credential)(nil),                // 19: gulmora.control.v1.Credential
-	(*Binary)(nil),                    // 20: gulmora.control.v1.Binary
-	(*Member)(nil),                    // 21: gulmora.control.v1.Member
+	(*WorkerCoverage)(nil),            // 13: gulmora.control.v1.WorkerCoverage
+	(*WorkerDelta)(nil),               // 14: gulmora.control.v1.WorkerDelta
+	(*durationpb.Duration)(nil),       // 15: google.protobuf.Duration
+	(*Registry)(nil),                  // 16: gulmora.control.v1.Registry
+	(*ServingState)(nil),              // 17: gulmora.control.v1.ServingState
+	(*HistoryPosition)(nil),           // 18: gulmora.control.v1.HistoryPosition
+	(*Access)(nil),                    // 19: gulmora.control.v1.Access
+	(*DesiredState)(nil),              // 20: gulmora.control.v1.DesiredState
+	(*Credential)(nil),                // 21: gulmora.control.v1.Credential
+	(*Binary)(nil),                    // 22: gulmora.control.v1.Binary
+	(*Member)(nil),                    // 23: gulmora.control.v1.Member
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	10, // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
 	11, // 1: gulmora.control.v1.Renewal.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	0,  // 2: gulmora.control.v1.RenewRequest.renewal:type_name -> gulmora.control.v1.Renewal
 	12, // 3: gulmora.control.v1.RenewRequest.report:type_name -> gulmora.control.v1.SiteReport
-	13, // 4: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
-	14, // 5: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
-	15, // 6: gulmora.control.v1.RenewRequest.recorded_serving:type_name -> gulmora.control.v1.ServingState
-	16, // 7: gulmora.control.v1.RenewRequest.position:type_name -> gulmora.control.v1.HistoryPosition
-	17, // 8: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
-	18, // 9: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	3,  // 10: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
-	13, // 11: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
-	13, // 12: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
-	19, // 13: gulmora.control.v1.RenewResponse.recovery_requester:type_name -> gulmora.control.v1.Credential
-	13, // 14: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
-	13, // 15: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
-	13, // 16: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	13, // 17: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
-	20, // 18: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	11, // 19: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	18, // 20: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	21, // 21: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
-	17, // 22: gulmora.control.v1.ReportRevocationsRequest.revocations:type_name -> gulmora.control.v1.Access
-	1,  // 23: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	4,  // 24: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	6,  // 25: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
-	8,  // 26: gulmora.control.v1.NodeService.ReportRevocations:input_type -> gulmora.control.v1.ReportRevocationsRequest
-	2,  // 27: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	5,  // 28: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	7,  // 29: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
-	9,  // 30: gulmora.control.v1.NodeService.ReportRevocations:output_type -> gulmora.control.v1.ReportRevocationsResponse
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 4: gulmora.control.v1.RenewRequest.coverage:type_name -> gulmora.control.v1.WorkerCoverage
+	14, // 5: gulmora.control.v1.RenewRequest.worker_delta:type_name -> gulmora.control.v1.WorkerDelta
+	15, // 6: gulmora.control.v1.RenewRequest.round_trip:type_name -> google.protobuf.Duration
+	16, // 7: gulmora.control.v1.RenewRequest.recorded_registry:type_name -> gulmora.control.v1.Registry
+	17, // 8: gulmora.control.v1.RenewRequest.recorded_serving:type_name -> gulmora.control.v1.ServingState
+	18, // 9: gulmora.control.v1.RenewRequest.position:type_name -> gulmora.control.v1.HistoryPosition
+	19, // 10: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
+	20, // 11: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	3,  // 12: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
+	15, // 13: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
+	15, // 14: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
+	21, // 15: gulmora.control.v1.RenewResponse.recovery_requester:type_name -> gulmora.control.v1.Credential
+	15, // 16: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
+	15, // 17: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
+	15, // 18: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
+	15, // 19: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	22, // 20: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	11, // 21: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	20, // 22: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	23, // 23: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
+	19, // 24: gulmora.control.v1.ReportRevocationsRequest.revocations:type_name -> gulmora.control.v1.Access
+	1,  // 25: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	4,  // 26: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	6,  // 27: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
+	8,  // 28: gulmora.control.v1.NodeService.ReportRevocations:input_type -> gulmora.control.v1.ReportRevocationsRequest
+	2,  // 29: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	5,  // 30: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	7,  // 31: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
+	9,  // 32: gulmora.control.v1.NodeService.ReportRevocations:output_type -> gulmora.control.v1.ReportRevocationsResponse
+	29, // [29:33] is the sub-list for method output_type
+	25, // [25:29] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }

@@ -437,7 +437,7 @@ func (x *WorkerVersion) GetRejectedLoad() *EngineReport {
 type SiteReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Workers that were heard from within 2 s. Omitted from a renewal if the
-	// leader already has them.
+	// leader has them, or gets them in a WorkerDelta or from another router.
 	Workers []*WorkerReport `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
 	// Occupied slots of those workers, whichever router opened the streams. Low priority does not count.
 	ActiveStreams int64 `protobuf:"varint,2,opt,name=active_streams,json=activeStreams,proto3" json:"active_streams,omitempty"`
@@ -605,6 +605,245 @@ func (x *SiteReport) GetUnmovableStreamCounts() map[string]uint32 {
 	return nil
 }
 
+// WorkerCoverage says which of its site's workers a router reaches.
+type WorkerCoverage struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkerCount uint32                 `protobuf:"varint,1,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// The site's other registered workers. Sorted.
+	UnreachedWorkers []string `protobuf:"bytes,2,rep,name=unreached_workers,json=unreachedWorkers,proto3" json:"unreached_workers,omitempty"`
+	// The router follows RenewResponse.omit_workers. Otherwise a request without workers confirms the earlier ones.
+	OmitsWorkers bool `protobuf:"varint,3,opt,name=omits_workers,json=omitsWorkers,proto3" json:"omits_workers,omitempty"`
+	// The highest log index in the reached workers' epoch records.
+	HighestLogIndex uint64 `protobuf:"varint,4,opt,name=highest_log_index,json=highestLogIndex,proto3" json:"highest_log_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *WorkerCoverage) Reset() {
+	*x = WorkerCoverage{}
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerCoverage) ProtoMessage() {}
+
+func (x *WorkerCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerCoverage.ProtoReflect.Descriptor instead.
+func (*WorkerCoverage) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WorkerCoverage) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *WorkerCoverage) GetUnreachedWorkers() []string {
+	if x != nil {
+		return x.UnreachedWorkers
+	}
+	return nil
+}
+
+func (x *WorkerCoverage) GetOmitsWorkers() bool {
+	if x != nil {
+		return x.OmitsWorkers
+	}
+	return false
+}
+
+func (x *WorkerCoverage) GetHighestLogIndex() uint64 {
+	if x != nil {
+		return x.HighestLogIndex
+	}
+	return 0
+}
+
+// WorkerDelta is SiteReport.workers, sorted by name, as the changes to an earlier list.
+type WorkerDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As RenewRequest.workers_id.
+	Id             uint64          `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	BaseId         uint64          `protobuf:"fixed64,2,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	Patches        []*MessagePatch `protobuf:"bytes,3,rep,name=patches,proto3" json:"patches,omitempty"`
+	RemovedIndexes []uint32        `protobuf:"varint,4,rep,packed,name=removed_indexes,json=removedIndexes,proto3" json:"removed_indexes,omitempty"`
+	Added          []*WorkerReport `protobuf:"bytes,5,rep,name=added,proto3" json:"added,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WorkerDelta) Reset() {
+	*x = WorkerDelta{}
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerDelta) ProtoMessage() {}
+
+func (x *WorkerDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerDelta.ProtoReflect.Descriptor instead.
+func (*WorkerDelta) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WorkerDelta) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WorkerDelta) GetBaseId() uint64 {
+	if x != nil {
+		return x.BaseId
+	}
+	return 0
+}
+
+func (x *WorkerDelta) GetPatches() []*MessagePatch {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
+func (x *WorkerDelta) GetRemovedIndexes() []uint32 {
+	if x != nil {
+		return x.RemovedIndexes
+	}
+	return nil
+}
+
+func (x *WorkerDelta) GetAdded() []*WorkerReport {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+// MessagePatch changes one message.
+type MessagePatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parent's field that has the message, and its position if that is a list.
+	FieldNumber int32  `protobuf:"varint,1,opt,name=field_number,json=fieldNumber,proto3" json:"field_number,omitempty"`
+	Index       uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The fields that lose their earlier values.
+	ClearedFields []int32 `protobuf:"varint,3,rep,packed,name=cleared_fields,json=clearedFields,proto3" json:"cleared_fields,omitempty"`
+	// The encoding of a message with the new values.
+	Values []byte `protobuf:"bytes,4,opt,name=values,proto3" json:"values,omitempty"`
+	// `values` is the whole message, because fields that the sender does not know have changed.
+	IsWhole       bool            `protobuf:"varint,5,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
+	Children      []*MessagePatch `protobuf:"bytes,6,rep,name=children,proto3" json:"children,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessagePatch) Reset() {
+	*x = MessagePatch{}
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessagePatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessagePatch) ProtoMessage() {}
+
+func (x *MessagePatch) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessagePatch.ProtoReflect.Descriptor instead.
+func (*MessagePatch) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MessagePatch) GetFieldNumber() int32 {
+	if x != nil {
+		return x.FieldNumber
+	}
+	return 0
+}
+
+func (x *MessagePatch) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MessagePatch) GetClearedFields() []int32 {
+	if x != nil {
+		return x.ClearedFields
+	}
+	return nil
+}
+
+func (x *MessagePatch) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *MessagePatch) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
+}
+
+func (x *MessagePatch) GetChildren() []*MessagePatch {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
 // LoadReport counts the open requests of one router's own clients, wherever they are served.
 type LoadReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +866,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +878,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +891,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LoadReport) GetCohortStreamCounts() []uint32 {
@@ -714,7 +953,7 @@ type VersionLoad struct {
 
 func (x *VersionLoad) Reset() {
 	*x = VersionLoad{}
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +965,7 @@ func (x *VersionLoad) String() string {
 func (*VersionLoad) ProtoMessage() {}
 
 func (x *VersionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +978,7 @@ func (x *VersionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionLoad.ProtoReflect.Descriptor instead.
 func (*VersionLoad) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionLoad) GetDigest() []byte {
@@ -773,7 +1012,7 @@ type SiteCapacity struct {
 
 func (x *SiteCapacity) Reset() {
 	*x = SiteCapacity{}
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +1024,7 @@ func (x *SiteCapacity) String() string {
 func (*SiteCapacity) ProtoMessage() {}
 
 func (x *SiteCapacity) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +1037,7 @@ func (x *SiteCapacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCapacity.ProtoReflect.Descriptor instead.
 func (*SiteCapacity) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteCapacity) GetDigest() []byte {
@@ -842,7 +1081,7 @@ type Binary struct {
 
 func (x *Binary) Reset() {
 	*x = Binary{}
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1093,7 @@ func (x *Binary) String() string {
 func (*Binary) ProtoMessage() {}
 
 func (x *Binary) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1106,7 @@ func (x *Binary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binary.ProtoReflect.Descriptor instead.
 func (*Binary) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Binary) GetVersion() string {
@@ -897,7 +1136,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1148,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_report_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1161,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Process) GetIncarnation() string {
@@ -1015,7 +1254,25 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aH\n" +
 	"\x1aUnmovableStreamCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xfa\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x0eWorkerCoverage\x12!\n" +
+	"\fworker_count\x18\x01 \x01(\rR\vworkerCount\x12+\n" +
+	"\x11unreached_workers\x18\x02 \x03(\tR\x10unreachedWorkers\x12#\n" +
+	"\romits_workers\x18\x03 \x01(\bR\fomitsWorkers\x12*\n" +
+	"\x11highest_log_index\x18\x04 \x01(\x04R\x0fhighestLogIndex\"\xd3\x01\n" +
+	"\vWorkerDelta\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
+	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12:\n" +
+	"\apatches\x18\x03 \x03(\v2 .gulmora.control.v1.MessagePatchR\apatches\x12'\n" +
+	"\x0fremoved_indexes\x18\x04 \x03(\rR\x0eremovedIndexes\x126\n" +
+	"\x05added\x18\x05 \x03(\v2 .gulmora.control.v1.WorkerReportR\x05added\"\xdf\x01\n" +
+	"\fMessagePatch\x12!\n" +
+	"\ffield_number\x18\x01 \x01(\x05R\vfieldNumber\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12%\n" +
+	"\x0ecleared_fields\x18\x03 \x03(\x05R\rclearedFields\x12\x16\n" +
+	"\x06values\x18\x04 \x01(\fR\x06values\x12\x19\n" +
+	"\bis_whole\x18\x05 \x01(\bR\aisWhole\x12<\n" +
+	"\bchildren\x18\x06 \x03(\v2 .gulmora.control.v1.MessagePatchR\bchildren\"\xfa\x02\n" +
 	"\n" +
 	"LoadReport\x120\n" +
 	"\x14cohort_stream_counts\x18\x01 \x03(\rR\x12cohortStreamCounts\x122\n" +
@@ -1063,60 +1320,66 @@ func file_gulmora_control_v1_report_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_gulmora_control_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(VersionState)(0),           // 0: gulmora.control.v1.VersionState
 	(*WorkerReport)(nil),        // 1: gulmora.control.v1.WorkerReport
 	(*WorkerVersion)(nil),       // 2: gulmora.control.v1.WorkerVersion
 	(*SiteReport)(nil),          // 3: gulmora.control.v1.SiteReport
-	(*LoadReport)(nil),          // 4: gulmora.control.v1.LoadReport
-	(*VersionLoad)(nil),         // 5: gulmora.control.v1.VersionLoad
-	(*SiteCapacity)(nil),        // 6: gulmora.control.v1.SiteCapacity
-	(*Binary)(nil),              // 7: gulmora.control.v1.Binary
-	(*Process)(nil),             // 8: gulmora.control.v1.Process
-	nil,                         // 9: gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	nil,                         // 10: gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	nil,                         // 11: gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
-	(*EpochRecord)(nil),         // 12: gulmora.control.v1.EpochRecord
-	(*LoadForecast)(nil),        // 13: gulmora.control.v1.LoadForecast
-	(*SwapSample)(nil),          // 14: gulmora.control.v1.SwapSample
-	(*EngineLoad)(nil),          // 15: gulmora.control.v1.EngineLoad
-	(*ReferenceReport)(nil),     // 16: gulmora.control.v1.ReferenceReport
-	(*SwapBan)(nil),             // 17: gulmora.control.v1.SwapBan
-	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
-	(*EngineReport)(nil),        // 19: gulmora.control.v1.EngineReport
-	(*EpochSamples)(nil),        // 20: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 21: gulmora.control.v1.TrafficReport
+	(*WorkerCoverage)(nil),      // 4: gulmora.control.v1.WorkerCoverage
+	(*WorkerDelta)(nil),         // 5: gulmora.control.v1.WorkerDelta
+	(*MessagePatch)(nil),        // 6: gulmora.control.v1.MessagePatch
+	(*LoadReport)(nil),          // 7: gulmora.control.v1.LoadReport
+	(*VersionLoad)(nil),         // 8: gulmora.control.v1.VersionLoad
+	(*SiteCapacity)(nil),        // 9: gulmora.control.v1.SiteCapacity
+	(*Binary)(nil),              // 10: gulmora.control.v1.Binary
+	(*Process)(nil),             // 11: gulmora.control.v1.Process
+	nil,                         // 12: gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	nil,                         // 13: gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	nil,                         // 14: gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	(*EpochRecord)(nil),         // 15: gulmora.control.v1.EpochRecord
+	(*LoadForecast)(nil),        // 16: gulmora.control.v1.LoadForecast
+	(*SwapSample)(nil),          // 17: gulmora.control.v1.SwapSample
+	(*EngineLoad)(nil),          // 18: gulmora.control.v1.EngineLoad
+	(*ReferenceReport)(nil),     // 19: gulmora.control.v1.ReferenceReport
+	(*SwapBan)(nil),             // 20: gulmora.control.v1.SwapBan
+	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
+	(*EngineReport)(nil),        // 22: gulmora.control.v1.EngineReport
+	(*EpochSamples)(nil),        // 23: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 24: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
-	7,  // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
-	12, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	8,  // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
-	13, // 4: gulmora.control.v1.WorkerReport.next_load:type_name -> gulmora.control.v1.LoadForecast
-	14, // 5: gulmora.control.v1.WorkerReport.swap_sample:type_name -> gulmora.control.v1.SwapSample
-	15, // 6: gulmora.control.v1.WorkerReport.loads:type_name -> gulmora.control.v1.EngineLoad
-	16, // 7: gulmora.control.v1.WorkerReport.reference:type_name -> gulmora.control.v1.ReferenceReport
-	17, // 8: gulmora.control.v1.WorkerReport.lost_bans:type_name -> gulmora.control.v1.SwapBan
+	10, // 1: gulmora.control.v1.WorkerReport.binary:type_name -> gulmora.control.v1.Binary
+	15, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	11, // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
+	16, // 4: gulmora.control.v1.WorkerReport.next_load:type_name -> gulmora.control.v1.LoadForecast
+	17, // 5: gulmora.control.v1.WorkerReport.swap_sample:type_name -> gulmora.control.v1.SwapSample
+	18, // 6: gulmora.control.v1.WorkerReport.loads:type_name -> gulmora.control.v1.EngineLoad
+	19, // 7: gulmora.control.v1.WorkerReport.reference:type_name -> gulmora.control.v1.ReferenceReport
+	20, // 8: gulmora.control.v1.WorkerReport.lost_bans:type_name -> gulmora.control.v1.SwapBan
 	0,  // 9: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	18, // 10: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
-	13, // 11: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
-	19, // 12: gulmora.control.v1.WorkerVersion.engine:type_name -> gulmora.control.v1.EngineReport
-	19, // 13: gulmora.control.v1.WorkerVersion.rejected_load:type_name -> gulmora.control.v1.EngineReport
+	21, // 10: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	16, // 11: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
+	22, // 12: gulmora.control.v1.WorkerVersion.engine:type_name -> gulmora.control.v1.EngineReport
+	22, // 13: gulmora.control.v1.WorkerVersion.rejected_load:type_name -> gulmora.control.v1.EngineReport
 	1,  // 14: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	9,  // 15: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	4,  // 16: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	20, // 17: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	21, // 18: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	10, // 19: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	11, // 20: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
-	5,  // 21: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	18, // 22: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 15: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	7,  // 16: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	23, // 17: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	24, // 18: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	13, // 19: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	14, // 20: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	6,  // 21: gulmora.control.v1.WorkerDelta.patches:type_name -> gulmora.control.v1.MessagePatch
+	1,  // 22: gulmora.control.v1.WorkerDelta.added:type_name -> gulmora.control.v1.WorkerReport
+	6,  // 23: gulmora.control.v1.MessagePatch.children:type_name -> gulmora.control.v1.MessagePatch
+	8,  // 24: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	21, // 25: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }
@@ -1135,7 +1398,7 @@ func file_gulmora_control_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_report_proto_rawDesc), len(file_gulmora_control_v1_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,7 +55,6 @@ type Keeper struct {
 	// Run's goroutine owns the remaining fields.
 	holder       *lease.Holder
 	records      *recordWriter
-	reports      reportFilter
 	release      releaseScheduler
 	desired      *controlv1.DesiredState // The last argument of OnDesiredState.
 	leaderTerm   uint64
@@ -155,8 +154,7 @@ func (k *Keeper) newRequest() *controlv1.RenewRequest {
 	if k.callbacks.GetAccess != nil {
 		request.Access = k.callbacks.GetAccess(request.GetRenewal().GetEpochRecord() != nil)
 	}
-	k.reports.recordGate(k.holder.PermitsCommit())
-	k.reports.omitKnownWorkers(request, time.Now())
+	k.holder.CompressReport(k.node.Clock.Now(), request)
 	return request
 }
 
@@ -180,7 +178,7 @@ func (k *Keeper) handleUpdate(update *controlv1.WatchResponse) {
 	if update.GetLeader() != "" && update.GetTerm() > k.leaderTerm {
 		k.leaderTerm = update.GetTerm()
 		k.client.SetPreferred(core.NodeName(update.GetLeader()))
-		k.holder.RequestRenewal()
+		k.holder.HandleNewLeader()
 	}
 	desired := update.GetDesiredState()
 	if isDeferred := k.release.deferState(desired); !isDeferred {
@@ -195,7 +193,6 @@ func (k *Keeper) handleResult(result renewalResult) {
 		renewalError = result.err.Error()
 	} else {
 		k.release.recordRenewal(result.elapsed, result.response)
-		k.reports.leaderHash = result.response.GetWorkersHash()
 		k.holder.HandleResponse(k.node.Clock.Now(), result.response)
 		k.publishLease()
 		if result.response.GetGrant() != nil && k.holder.GetDivergence() == nil {

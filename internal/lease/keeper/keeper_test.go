@@ -207,7 +207,7 @@ func TestRestartedKeeperReportsItsDiskToARecoveringGroup(t *testing.T) {
 		f.startKeeper()
 		first := f.receiveRenewal(isFirstRenewal)
 		require.EqualValues(t, 3, first.GetPersistedTtlLimitIndex())
-		first.responses <- &controlv1.RenewResponse{LogIndex: 1000, WorkersHash: first.GetWorkersHash()}
+		first.responses <- &controlv1.RenewResponse{LogIndex: 1000, WorkersId: first.GetWorkersId()}
 
 		report := f.receiveRenewal(func(renewal *controlv1.Renewal) bool { return renewal.GetSeenIndex() == 1000 })
 		require.EqualValues(t, 7, report.GetRenewal().GetEpochRecord().GetEpoch())
