@@ -63,6 +63,7 @@ func newParameterError(parameter, format string, arguments ...any) *RequestError
 }
 
 type requestBody struct {
+	engineControls
 	Model         string `json:"model"`
 	Stream        bool   `json:"stream"`
 	StreamOptions struct {
@@ -128,14 +129,14 @@ type message struct {
 
 // content is a summary of a message's content, which is most of a body's bytes.
 type content struct {
-	isInvalid bool
-	hash      uint64
+	isInvalid, hasTensor bool
+	hash                 uint64
 }
 
 // UnmarshalJSON implements json.Unmarshaler without copying or unescaping encoded.
 func (c *content) UnmarshalJSON(encoded []byte) error {
 	isStringArrayOrNull := bytes.ContainsAny(encoded[:1], `"[n`)
-	*c = content{isInvalid: !isStringArrayOrNull, hash: xxhash.Sum64(encoded)}
+	*c = content{isInvalid: !isStringArrayOrNull, hasTensor: hasTensorPart(encoded), hash: xxhash.Sum64(encoded)}
 	return nil
 }
 
@@ -158,7 +159,7 @@ func (p *prompt) UnmarshalJSON(encoded []byte) error {
 
 // input is a summary of the input of /v1/responses or /v1/embeddings.
 type input struct {
-	isPresent, hasItemReference bool
+	isPresent, hasItemReference, hasTensor bool
 	// hash covers the user's first message, or all of an input without messages.
 	hash uint64
 }
@@ -168,6 +169,7 @@ func (i *input) UnmarshalJSON(encoded []byte) error {
 	i.isPresent = encoded[0] != 'n'
 	if bytes.TrimLeft(encoded, "[ \t\r\n")[0] == '{' {
 		i.hasItemReference = gjson.GetBytes(encoded, `#(type=="item_reference").type`).Exists()
+		i.hasTensor = hasTensorInItems(encoded)
 		encoded = []byte(gjson.GetBytes(encoded, `#(role=="user").content`).Raw)
 	}
 	i.hash = xxhash.Sum64(encoded)
@@ -180,6 +182,9 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 	var body requestBody
 	err := body.decodeJSON(encoded)
 	if err != nil {
+		return Request{}, err
+	}
+	if err := body.checkEngineControls(); err != nil {
 		return Request{}, err
 	}
 	request := Request{Model: body.Model, IsStreamed: body.Stream, IncludeUsage: body.StreamOptions.IncludeUsage}
@@ -271,6 +276,7 @@ type conversation struct {
 	// openingHash covers the messages up to the first of the user.
 	openingHash    uint64
 	hasUserMessage bool
+	hasTensor      bool
 	// firstError is that of an invalid message.
 	firstError *RequestError
 }
@@ -304,6 +310,7 @@ func (c *conversation) addMessage(next message) {
 	case !c.hasUserMessage:
 		c.openingHash, c.hasUserMessage = c.openingHash*hashMultiplier+next.Content.hash, next.Role == "user"
 	}
+	c.hasTensor = c.hasTensor || next.Content.hasTensor
 	c.messageCount++
 }
 
