@@ -35,9 +35,9 @@ type diagResponse struct {
 	Expires, ReadQueue, WriteQueue, UID, Inode uint32
 }
 
-// ListListeners returns the sockets, of any process, that can accept a TCP
-// connection to 127.0.0.1:port. With SO_REUSEPORT there may be several.
-func ListListeners(port int) ([]SocketID, error) {
+// ListListeners returns the sockets, of any process, that listen on the TCP port
+// at any address. With SO_REUSEPORT there may be several.
+func ListListeners(port int) ([]Listener, error) {
 	if listeners, err := queryListeners(port); err == nil {
 		return listeners, nil
 	}
@@ -45,18 +45,14 @@ func ListListeners(port int) ([]SocketID, error) {
 	return readListeners(port)
 }
 
-func acceptsLoopback(address net.IP) bool {
-	return address.IsUnspecified() || address.Equal(net.IPv4(127, 0, 0, 1))
-}
-
 // queryListeners uses sock_diag(7), whose cost does not grow with the number of connections.
-func queryListeners(port int) ([]SocketID, error) {
+func queryListeners(port int) ([]Listener, error) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(descriptor)
-	var listeners []SocketID
+	var listeners []Listener
 	for family, addressLength := range map[uint8]int{unix.AF_INET: net.IPv4len, unix.AF_INET6: net.IPv6len} {
 		request := diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << tcpStateListen}
 		request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
@@ -66,8 +62,8 @@ func queryListeners(port int) ([]SocketID, error) {
 			return nil, err
 		}
 		for _, response := range responses {
-			if response.ID.SourcePort == request.ID.SourcePort && acceptsLoopback(response.ID.Source[:addressLength]) {
-				listeners = append(listeners, SocketID(response.Inode))
+			if response.ID.SourcePort == request.ID.SourcePort {
+				listeners = append(listeners, Listener{SocketID(response.Inode), response.ID.Source[:addressLength]})
 			}
 		}
 	}
@@ -109,7 +105,7 @@ func dumpSockets(descriptor int, request diagRequest) ([]diagResponse, error) {
 }
 
 // readListeners parses the whole TCP table in /proc.
-func readListeners(port int) ([]SocketID, error) {
+func readListeners(port int) ([]Listener, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
@@ -119,10 +115,10 @@ func readListeners(port int) ([]SocketID, error) {
 		return nil, err
 	}
 	ipv6Sockets, _ := proc.NetTCP6() //nolint:staticcheck // As above. The file is absent if IPv6 is disabled.
-	var listeners []SocketID
+	var listeners []Listener
 	for _, socket := range append(sockets, ipv6Sockets...) {
-		if socket.St == tcpStateListen && socket.LocalPort == uint64(port) && acceptsLoopback(socket.LocalAddr) {
-			listeners = append(listeners, SocketID(socket.Inode))
+		if socket.St == tcpStateListen && socket.LocalPort == uint64(port) {
+			listeners = append(listeners, Listener{SocketID(socket.Inode), socket.LocalAddr})
 		}
 	}
 	return listeners, nil

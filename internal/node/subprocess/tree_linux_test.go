@@ -98,7 +98,7 @@ func TestBothSourcesListTheSameListener(t *testing.T) {
 }
 
 func BenchmarkListListeners(b *testing.B) {
-	for name, list := range map[string]func(int) ([]SocketID, error){"sock_diag": queryListeners, "proc": readListeners} {
+	for name, list := range map[string]func(int) ([]Listener, error){"sock_diag": queryListeners, "proc": readListeners} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_, err := list(8000)

@@ -18,6 +18,8 @@ type endpoint interface {
 	getHost() string
 	// findListeners returns an endpoint that dials only what listens at present.
 	findListeners() (endpoint, error)
+	// checkPrivate fails if other machines can connect to the server.
+	checkPrivate() error
 	// checkOwner fails unless the listeners are tree's. hasModelName means that they list the name that only tree was given.
 	checkOwner(tree *subprocess.Tree, hasModelName bool) error
 	// excludeLaterListeners keeps connections from any socket that listens at the same address later.
@@ -41,6 +43,8 @@ type socketEndpoint string
 func (socketEndpoint) getHost() string { return "localhost" }
 
 func (e socketEndpoint) findListeners() (endpoint, error) { return e, e.checkUnchanged() }
+
+func (socketEndpoint) checkPrivate() error { return nil }
 
 func (socketEndpoint) checkOwner(*subprocess.Tree, bool) error { return nil }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
 
 	"github.com/gulmora/gulmora/internal/node/subprocess"
 )
@@ -53,10 +54,16 @@ func reservePort() (port int, reservation io.Closer, err error) {
 
 func (e portEndpoint) getHost() string { return fmt.Sprint("127.0.0.1:", e.port) }
 
-func (e portEndpoint) listListeners() ([]subprocess.SocketID, error) {
-	listeners, err := subprocess.ListListeners(e.port)
+// listListeners returns the sockets that can accept a connection to getHost.
+func (e portEndpoint) listListeners() (listeners []subprocess.SocketID, _ error) {
+	sockets, err := subprocess.ListListeners(e.port)
 	if err != nil {
 		return nil, fmt.Errorf("%w of port %d: %w", errListenerQuery, e.port, err)
+	}
+	for _, socket := range sockets {
+		if socket.Address.IsUnspecified() || socket.Address.Equal(net.IPv4(127, 0, 0, 1)) {
+			listeners = append(listeners, socket.ID)
+		}
 	}
 	if len(listeners) == 0 {
 		return nil, fmt.Errorf("the engine is not listening on %s", e.getHost())
@@ -67,6 +74,18 @@ func (e portEndpoint) listListeners() ([]subprocess.SocketID, error) {
 func (e portEndpoint) findListeners() (endpoint, error) {
 	listeners, err := e.listListeners()
 	return portEndpoint{e.port, listeners}, err
+}
+
+// checkPrivate also counts a socket outside the process tree, which may be a container's.
+func (e portEndpoint) checkPrivate() error {
+	sockets, _ := subprocess.ListListeners(e.port) // listListeners reports the error, so the server does not become ready.
+	for _, socket := range sockets {
+		if !socket.Address.IsLoopback() {
+			return fmt.Errorf("the engine listens on %s, where other machines reach it without authentication: bind it only to 127.0.0.1, as with --host 127.0.0.1",
+				net.JoinHostPort(socket.Address.String(), strconv.Itoa(e.port)))
+		}
+	}
+	return nil
 }
 
 func isSubset(sockets, superset []subprocess.SocketID) bool {

@@ -18,6 +18,9 @@ func (s *server) waitUntilReady(ctx context.Context) error {
 	defer cancel()
 	for {
 		candidate, healthError := s.endpoint.findListeners()
+		if err := s.endpoint.checkPrivate(); err != nil {
+			return err
+		}
 		if healthError == nil {
 			_, healthError = queryPath(ctx, candidate, s.config.HealthPath)
 		}
