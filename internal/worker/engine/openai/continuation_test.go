@@ -25,6 +25,9 @@ func TestOnlyExactContinuationsAreAttempted(t *testing.T) {
 	for body, isResumable := range map[string]bool{
 		`{` + text + `,"stop":["a"],"temperature":1,"n":1,"tools":[],"presence_penalty":0,"unknown":null}`: true,
 		`{"prompt":[1,2]}`:                                        true,
+		`{"prompt":"a","seed":1}`:                                 false,
+		`{"prompt":"a","seed":"1","temperature":1}`:               false,
+		`{"prompt":"a","seed":1,"temperature":0}`:                 true,
 		`{"prompt":["a","b"]}`:                                    false,
 		`{` + text + `,"n":2}`:                                    false,
 		`{` + text + `,"tools":[{}]}`:                             false,
@@ -189,10 +192,36 @@ func requireEqualContinuations(t *testing.T, first, second *client) {
 				require.Equal(t, expected, describeResponse(resumeStream(t, first, request, cutOutputs(resumed, index+1))), "stop %s, interrupted again at %d", stop, index+1)
 			}
 		}
+		requireSeededStreamsDoNotResume(t, first, second, newRequest)
 		sampled := newRequest(`"temperature":0.01`)
 		outputs, _ := runStream(t, first, sampled)
 		_, end := resumeStream(t, second, sampled, cutOutputs(outputs, 3))
 		require.EqualValues(t, tokenCount, end.CompletionTokenCount)
+	}
+}
+
+// requireSeededStreamsDoNotResume also resumes from the checkpoint that a worker of an earlier release would have written.
+func requireSeededStreamsDoNotResume(t *testing.T, first, second *client, newRequest func(members string) *workerv1.Request) {
+	seeded := newRequest(`"temperature":1,"seed":7`)
+	outputs, _ := runStream(t, first, seeded)
+	require.True(t, hasLiteral(outputs), "the stream must not be resumable")
+	for _, members := range []string{`"temperature":0,"seed":7`, `"temperature":1,"top_k":1,"seed":7`, `"temperature":0.01,"seed":-1`} {
+		outputs, _ = runStream(t, first, newRequest(members))
+		require.False(t, hasLiteral(outputs), members)
+	}
+	rest, end := runStream(t, second, newResumption(seeded, cutOutputs(outputs, 3)))
+	require.Empty(t, rest)
+	require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, end.ErrorCode)
+}
+
+func TestLlamaServerWithADefaultSeedResumesOnlyGreedyStreams(t *testing.T) {
+	t.Parallel()
+	server := enginetest.GetLlamaServer(t)
+	server.Command = append(server.Command, "--seed", "7")
+	loaded := loadRealServer(t, server)
+	for members, isResumable := range map[string]bool{`"temperature":0.01`: false, `"temperature":0.01,"seed":-1`: true, `"temperature":0`: true} {
+		outputs, _ := runStream(t, loaded, newPromptRequest(textEndpoint, "m1w1", members, 4))
+		require.Equal(t, isResumable, !hasLiteral(outputs), members)
 	}
 }
 

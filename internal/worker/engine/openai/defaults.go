@@ -26,6 +26,8 @@ type serverDefaults struct {
 	chatMaxTokens, maxTokens, maxTokensCap uint32
 	// isGreedy means that a request without a temperature has temperature 0.
 	isGreedy bool
+	// hasSeed means that a request without a seed has a fixed one.
+	hasSeed bool
 	// allowsContinuation is false if the settings are unknown, or if one of them
 	// has state that a prompt does not restore.
 	allowsContinuation bool
@@ -96,6 +98,7 @@ func (c *call) fetchLlamaDefaults(ctx context.Context) (serverDefaults, error) {
 	return serverDefaults{
 		chatMaxTokens: getLimit(settings[1]), maxTokens: getLimit(settings[1]), maxTokensCap: getLimit(settings[2]),
 		isGreedy:           sampling.Get("temperature").Num <= 0,
+		hasSeed:            isFixedSeed(sampling.Get("seed"), llamaOwner),
 		keepsPromptAtShift: sampling.Get("n_keep").Int() < 0,
 		allowsContinuation: sampling.Get("grammar").Str == "" && sampling.Get("mirostat").Int() == 0 && sampling.Get("stop.#").Int() == 0,
 	}, nil
@@ -155,6 +158,17 @@ func (c *call) isGreedy(body clientBody) bool {
 		return temperature.Num == 0 || body.members["top_k"].Num == 1
 	}
 	return c.defaults.isGreedy || body.members["top_k"].Num == 1
+}
+
+// isFixedSeed is false for the values that select a random seed.
+func isFixedSeed(seed gjson.Result, owner string) bool {
+	return seed.Type != gjson.Null && seed.Num != -1 && (owner != llamaOwner || seed.Num != math.MaxUint32)
+}
+
+// samplesWithSeed reports whether the response to body depends on the state of a seeded random number generator, which no checkpoint has.
+func (c *call) samplesWithSeed(body clientBody) bool {
+	seed := body.members["seed"]
+	return (isFixedSeed(seed, c.model.Owner) || seed.Type == gjson.Null && c.defaults.hasSeed) && !c.isGreedy(body)
 }
 
 // selectLowestLimit returns the lowest of limits, for each of which 0 is none.

@@ -98,7 +98,7 @@ func (c *call) selectDialect(body clientBody) *dialect {
 	if selected == nil || !c.defaults.allowsContinuation || !c.request.IsStreamed || selected.tokenIDFields[c.request.Endpoint] == nil || !hasOneTextPrompt(body) {
 		return nil
 	}
-	if c.defaults.forbidsChatContinuation && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
+	if c.samplesWithSeed(body) || c.defaults.forbidsChatContinuation && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
 		return nil
 	}
 	if stop := body.members["stop"]; stop.IsArray() && stop.Get("#").Int() > maxStopCount {

@@ -19,7 +19,7 @@ var (
 	// not hold. They are a prediction. The plugin decides, from the parameters that vLLM derives.
 	unreplayableMembers = []string{
 		"n", "best_of", "frequency_penalty", "presence_penalty", "logprobs", "top_logprobs", "prompt_logprobs", "echo", "return_token_ids", "bad_words",
-		"use_beam_search", "truncate_prompt_tokens", "logits_processors", "prompt_embeds", "kv_transfer_params", "vllm_xargs",
+		"use_beam_search", "truncate_prompt_tokens", "vllm_xargs",
 	}
 	grammarMembers = []string{"response_format", "tool_choice", "guided_json", "guided_regex", "guided_choice", "guided_grammar", "structural_tag", "structured_outputs"}
 )
@@ -31,7 +31,7 @@ func (c *call) canReplay(body clientBody) bool {
 	// The engine itself runs a tool that is not a function.
 	return c.plugin.replays && c.request.IsStreamed && hasOneTextPrompt(body) && !body.members["tools"].Get(`#(type!="function")`).Exists() &&
 		!body.members["stream_options"].Get("continuous_usage_stats").Bool() && !slices.ContainsFunc(unreplayableMembers, isSet) &&
-		(c.plugin.replaysGrammars || !hasGrammar)
+		(c.plugin.replaysGrammars || !hasGrammar) && !c.samplesWithSeed(body)
 }
 
 func newReplayMember(tokenIDs []string) openaiwire.Member {

@@ -65,7 +65,7 @@ func TestStreamThatMustBeDecodedAgainDoesNotMigrate(t *testing.T) {
 	for members, expected := range map[string]workerv1.ErrorCode{
 		`"temperature":0`: workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, `"temperature":1`: workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED,
 	} {
-		request := newPromptRequest(textEndpoint, "m1w1", members+`,"top_k":2,"seed":1`, 8)
+		request := newPromptRequest(textEndpoint, "m1w1", members+`,"top_k":2`, 8)
 		outputs, _ := runStream(t, server, request)
 		migration := newResumption(request, cutOutputs(outputs, 4))
 		migration.IsMigration, request.OnlyIfResumable = true, true
