@@ -21,10 +21,17 @@ type VLLMFaults struct{ directory string }
 
 // GetSwappingVLLMServer is GetVLLMServer with the command that swaps weights. environment may have:
 //
-//	DERIVED_TENSOR=attribute  one layer computes with a copy of its weight, which a reload leaves stale
-//	DERIVED_TENSOR=closure    the same, with a copy that no module refers to
-//	DERIVED_TENSOR=refreshed  the same, but reloads refresh the copy until the fault "stop-refreshing", which lasts
-//	STEP_SECONDS=0.05         the least duration of a scheduler step
+//	DERIVED_TENSOR=attribute         one layer computes with a copy of its weight, which a reload leaves stale
+//	DERIVED_TENSOR=lazy              the same, with a copy that the first request makes
+//	DERIVED_TENSOR=closure           the same, with a copy that no module refers to
+//	DERIVED_TENSOR=refreshed         the same, but reloads refresh the copy until the fault "stop-refreshing", which lasts
+//	DERIVED_TENSOR=process-cache     the same, with a copy that even a new model of the process reuses
+//	DERIVED_TENSOR=captured-pointer  the same, but only in decode steps, as with a captured graph
+//	DERIVED_TENSOR=value-branch      the layer skips its multiplication if its weight was zero at the start
+//	DERIVED_TENSOR=python-float      the layer derives a float, which reloads refresh, and compilation makes a constant
+//	DERIVED_TENSOR=scratch           no fault: the layer has buffers that requests write
+//	PIECEWISE_COMPILATION=1          without --enforce-eager, vLLM compiles as on a GPU
+//	STEP_SECONDS=0.05                the least duration of a scheduler step
 func GetSwappingVLLMServer(test testing.TB, environment ...string) (Server, VLLMFaults) {
 	server, faults := GetVLLMServer(test), VLLMFaults{test.TempDir()}
 	plugin, err := fs.Sub(faultPlugin, "testdata/vllmfaults")
@@ -33,11 +40,11 @@ func GetSwappingVLLMServer(test testing.TB, environment ...string) (Server, VLLM
 	hostIndex := slices.Index(server.Command, "--host")
 	server.Command = slices.Replace(server.Command, hostIndex, hostIndex+4, "--uds", "{socket}", "--worker-extension-cls", vllmplugin.SwapExtension)
 	// Each rank needs an entry in VLLM_CPU_OMP_THREADS_BIND.
-	server.Environment = slices.Concat(server.Environment, []string{"PYTHONPATH=" + faults.directory, "VLLM_CPU_OMP_THREADS_BIND=all|all"}, environment)
+	server.Environment = slices.Concat(server.Environment, []string{"PYTHONPATH=" + faults.directory, "PYTHONDONTWRITEBYTECODE=1", "VLLM_CPU_OMP_THREADS_BIND=all|all"}, environment)
 	return server, faults
 }
 
-// Inject applies a fault to the next swap of one process. name is "skip-k_proj", or "fail-" or
+// Inject applies a fault to the next swap of one process. name is "skip-k_proj", "permute-reload", or "fail-" or
 // "hang-" followed by a step: "before-reload", "halfway", "after-reload", "reset" or "probe".
 // "corrupt-start" applies to the next start instead, and negates one parameter. "infinite-start" makes one value infinite.
 func (f VLLMFaults) Inject(test testing.TB, name string) {

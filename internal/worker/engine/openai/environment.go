@@ -12,7 +12,7 @@ const pythonPathPrefix = "PYTHONPATH="
 // write to the disk would change the running model. The arguments for that differ
 // between its versions and an unknown one is fatal, whereas it ignores an unknown variable.
 // TZ gives the chat templates of all sites one date.
-var defaultEnvironment = []string{"LLAMA_ARG_NO_MMAP=1", "LLAMA_ARG_LOAD_MODE=none", "TZ=UTC"}
+var defaultEnvironment = []string{"LLAMA_ARG_NO_MMAP=1", "LLAMA_ARG_LOAD_MODE=none", "LLAMA_ARG_LAZY_MODE=off", "TZ=UTC"}
 
 // buildEnvironment returns the entries that a server adds to the worker's own.
 // A later entry overrides an earlier one.

@@ -35,13 +35,9 @@ var (
 )
 
 func newInstance(loaded *server, files *store.Snapshot) *instance {
-	i := &instance{server: loaded, files: files, failed: make(chan error, 1)}
+	i := &instance{server: loaded, files: files}
 	i.lifetime, i.endLifetime = context.WithCancel(context.Background())
-	go func() {
-		if err := i.waitForFailure(i.lifetime, files.CheckUnchanged); err != nil {
-			i.failed <- err
-		}
-	}()
+	i.failed = i.monitorFailure(i.lifetime, files.CheckUnchanged)
 	return i
 }
 
@@ -84,6 +80,17 @@ func (i *instance) CheckHealth(ctx context.Context) error {
 }
 
 func (i *instance) SampleActivity() subprocess.Activity { return i.process.SampleActivity() }
+
+// monitorFailure delivers the result of waitForFailure, unless that is nil.
+func (s *server) monitorFailure(ctx context.Context, checkFiles func() error) chan error {
+	failed := make(chan error, 1)
+	go func() {
+		if err := s.waitForFailure(ctx, checkFiles); err != nil {
+			failed <- err
+		}
+	}()
+	return failed
+}
 
 // waitForFailure blocks until the server exits, its listeners change or checkFiles fails, and
 // returns the cause. It returns nil when ctx ends.

@@ -5,13 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-
-	"github.com/gulmora/gulmora/internal/worker/engine/profile"
 )
 
 // linkDirectory holds the symbolic links through which servers read their versions.
-// A link is named by the profile, because the key of an engine's compile cache
-// includes the model's path, and so that a swap only has to replace it.
+// A swap only has to replace a link. Its name selects the engine's compile cache, whose key includes
+// the model's path. Compiled code can have constants from the weights, so only starts on equal weights share a name.
 type linkDirectory struct {
 	path string
 
@@ -25,7 +23,7 @@ func newLinkDirectory(dataDirectory string) *linkDirectory {
 }
 
 // createLink must be called between startGate.beginStart and endStart, when no server of an earlier worker is left.
-func (d *linkDirectory) createLink(linked profile.Profile, target string) (string, error) {
+func (d *linkDirectory) createLink(name, target string) (string, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.inUse == nil {
@@ -34,7 +32,7 @@ func (d *linkDirectory) createLink(linked profile.Profile, target string) (strin
 	}
 	var link string
 	for index := 0; link == "" || d.inUse[link]; index++ {
-		link = filepath.Join(d.path, fmt.Sprintf("%s-%d", linked.Digest().Short(), index))
+		link = filepath.Join(d.path, fmt.Sprintf("%s-%d", name, index))
 	}
 	if err := replaceLink(link, target); err != nil {
 		return "", err

@@ -86,12 +86,12 @@ func (e *Engine) computeProfile(weights *store.Version) (Config, profile.Profile
 // Load starts a server on the staged directory, and hashes the files again
 // once the server has read them.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
-	return e.loadInstance(ctx, weights)
+	return e.loadInstance(ctx, weights, startOptions{})
 }
 
 // LoadRandom implements engine.Engine with vLLM's dummy loader.
 func (e *Engine) LoadRandom(ctx context.Context, weights *store.Version) (engine.Swappable, error) {
-	loaded, err := e.loadInstance(ctx, weights, loadFormatFlag, "dummy")
+	loaded, err := e.loadInstance(ctx, weights, startOptions{isRandom: true, arguments: []string{loadFormatFlag, "dummy"}})
 	if err != nil {
 		return nil, err
 	}
@@ -102,30 +102,9 @@ func (e *Engine) LoadRandom(ctx context.Context, weights *store.Version) (engine
 	return loaded, nil
 }
 
-func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, extraArguments ...string) (engine.Swappable, error) {
-	// A version that is still being staged must not hold the gate.
-	if _, err := weights.PrepareLoad(ctx); err != nil {
-		return nil, err
-	}
-	if err := e.gate.beginStart(ctx); err != nil {
-		return nil, err
-	}
-	defer e.gate.endStart()
-	prepareCtx, cancel := context.WithTimeout(ctx, repairTimeout)
-	defer cancel()
-	files, err := weights.PrepareLoad(prepareCtx)
+func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, options startOptions) (engine.Swappable, error) {
+	server, files, err := e.startVerifiedServer(ctx, weights, options)
 	if err != nil {
-		return nil, fmt.Errorf("check the staged files: %w", err)
-	}
-	server, err := e.startServer(weights, extraArguments...)
-	if err != nil {
-		return nil, err
-	}
-	// If a corrupt file crashes the server, Verify must still find the block, or
-	// it is never repaired.
-	startError := server.waitUntilReady(ctx)
-	if err := errors.Join(files.Verify(ctx), startError, files.CheckLoaded()); err != nil {
-		server.Close()
 		return nil, err
 	}
 	server.inspectServer(ctx, server.config, e.logger.With("digest", weights.Manifest().Digest()))
@@ -137,4 +116,37 @@ func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, extra
 	}
 	server.process.output.beginRedaction()
 	return newInstance(server, files), nil
+}
+
+// startVerifiedServer returns a ready server, which has read only verified files.
+func (e *Engine) startVerifiedServer(ctx context.Context, weights *store.Version, options startOptions) (*server, *store.Snapshot, error) {
+	// A version that is still being staged must not hold the gate.
+	if _, err := weights.PrepareLoad(ctx); err != nil {
+		return nil, nil, err
+	}
+	if err := e.gate.beginStart(ctx); err != nil {
+		return nil, nil, err
+	}
+	defer e.gate.endStart()
+	prepareCtx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	files, err := weights.PrepareLoad(prepareCtx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("check the staged files: %w", err)
+	}
+	server, err := e.startServer(weights, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	// If a corrupt file crashes the server, Verify must still find the block, or
+	// it is never repaired.
+	startError := server.waitUntilReady(ctx)
+	if err := errors.Join(files.Verify(ctx), startError, files.CheckLoaded()); err != nil {
+		server.Close()
+		return nil, nil, err
+	}
+	for _, report := range server.process.output.listPluginReports() {
+		server.logger.Warn("the gulmora plugin does not support all of this vLLM", "reason", report)
+	}
+	return server, files, nil
 }

@@ -2,7 +2,6 @@ package openai
 
 import (
 	"log/slog"
-	"maps"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -118,14 +117,12 @@ func TestBytesThatChangeDuringAStartAreNeverServed(t *testing.T) {
 	}
 }
 
-// loadUnlistedArchitecture returns the error of vLLM's start on model, under a name for Llama that only vLLM knows.
-func loadUnlistedArchitecture(t *testing.T, model enginetest.TransformersModel, environment ...string) error {
+// loadVLLMModel returns the error of vLLM's start on model.
+func loadVLLMModel(t *testing.T, model enginetest.TransformersModel, environment ...string) error {
 	server := enginetest.GetVLLMServer(t)
-	adapter := newTestEngine(t, server.Command...)
+	// FP8 needs a type of 16 bits.
+	adapter := newTestEngine(t, append(server.Command, "--dtype", "bfloat16")...)
 	adapter.config.Environment = append(server.Environment, environment...)
-	settings := map[string]any{"architectures": []string{"AquilaForCausalLM"}}
-	maps.Copy(settings, model.Settings)
-	model.Settings = settings
 	loaded, err := adapter.Load(t.Context(), model.Generate().StageComplete(t, enginetest.OpenStore(t)))
 	if err == nil {
 		loaded.Close()
@@ -137,17 +134,26 @@ func loadUnlistedArchitecture(t *testing.T, model enginetest.TransformersModel, 
 var modelWithoutKeys = enginetest.TransformersModel{Seed: 1, OmittedTensor: "self_attn.k_proj"}
 
 func TestVLLMDoesNotStartWithoutATensor(t *testing.T) {
-	require.ErrorContains(t, loadUnlistedArchitecture(t, modelWithoutKeys), "the checkpoint lacks a tensor of model.layers.0.self_attn.qkv_proj.weight")
+	require.ErrorContains(t, loadVLLMModel(t, modelWithoutKeys), "the checkpoint lacks a tensor of model.layers.0.self_attn.qkv_proj.weight")
 }
 
 func TestVLLMWithoutThePluginDoesNotStartWithoutATensor(t *testing.T) {
-	err := loadUnlistedArchitecture(t, modelWithoutKeys, "VLLM_PLUGINS=")
+	err := loadVLLMModel(t, modelWithoutKeys, "VLLM_PLUGINS=")
 	expectedfailure.Run(t, "B25", func(t require.TestingT) { require.Error(t, err) })
 }
 
+// Quantized kernels need a GPU, so the quantization applies to no layer.
+var quantizedSettings = map[string]any{"quantization_config": map[string]any{"quant_method": "compressed-tensors", "format": "dense", "config_groups": map[string]any{}}}
+
 func TestQuantizedVLLMDoesNotStartWithoutItsOutputLayer(t *testing.T) {
-	// Quantized kernels need a GPU, so the quantization applies to no layer.
-	settings := map[string]any{"quantization_config": map[string]any{"quant_method": "compressed-tensors", "format": "dense", "config_groups": map[string]any{}}}
-	require.ErrorContains(t, loadUnlistedArchitecture(t, enginetest.TransformersModel{Seed: 1, OmittedTensor: "lm_head", Settings: settings}), "the checkpoint lacks lm_head.weight")
-	require.NoError(t, loadUnlistedArchitecture(t, enginetest.TransformersModel{Seed: 1, IsTied: true, Settings: settings}))
+	require.ErrorContains(t, loadVLLMModel(t, enginetest.TransformersModel{Seed: 1, OmittedTensor: "lm_head", Settings: quantizedSettings}), "the checkpoint lacks lm_head.weight")
+	require.NoError(t, loadVLLMModel(t, enginetest.TransformersModel{Seed: 1, IsTied: true, Settings: quantizedSettings}))
+}
+
+func TestQuantizedVLLMUsesItsLoadersReportOfMissingTensors(t *testing.T) {
+	model := enginetest.TransformersModel{Seed: 1, OmittedTensor: "post_attention_layernorm", Settings: quantizedSettings}
+	require.ErrorContains(t, loadVLLMModel(t, model), "the checkpoint lacks model.layers.0.post_attention_layernorm.weight (2 parameters in all)")
+	// The load fails before it needs a kernel.
+	model = enginetest.TransformersModel{Seed: 1, Settings: map[string]any{"quantization_config": map[string]any{"quant_method": "fp8", "activation_scheme": "dynamic"}}}
+	require.ErrorContains(t, loadVLLMModel(t, model), "the checkpoint lacks model.layers.0.self_attn.qkv_proj.weight_scale (8 parameters in all)")
 }

@@ -48,7 +48,7 @@ func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
 }
 
 func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
-	server, err := newTestEngine(t, mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"))
+	server, err := newTestEngine(t, mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"), startOptions{})
 	require.NoError(t, err)
 	defer server.Close()
 	startOtherServer(t, server.endpoint.(portEndpoint).port)
@@ -57,6 +57,13 @@ func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
 	// A container's server is outside the process tree too, but knows the name.
 	server.model.Name = "mock"
 	require.NoError(t, server.waitUntilReady(t.Context()))
+}
+
+func TestServerThatListensOnEveryAddressIsRefused(t *testing.T) {
+	for _, host := range []string{"0.0.0.0", ""} {
+		_, err := newTestEngine(t, mockserver.GetCommand("--host="+host)...).Load(t.Context(), stageMockModel(t, "a"))
+		require.ErrorContains(t, err, "other machines reach it without authentication")
+	}
 }
 
 func TestPortAndSGLangsDerivedPortAreBelowTheEphemeralRange(t *testing.T) {

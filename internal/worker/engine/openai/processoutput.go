@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 const (
@@ -46,6 +48,8 @@ type outputRecorder struct {
 	// hasParserSetting means that parserSettingPattern has matched the output of the start. outputTail is its end.
 	hasParserSetting bool
 	outputTail       []byte
+	// pluginReports are the distinct lines with vllmplugin.UnsupportedPrefix, from there on.
+	pluginReports []string
 }
 
 func (o *outputRecorder) Write(data []byte) (int, error) {
@@ -77,6 +81,9 @@ func (o *outputRecorder) endLineLocked() {
 		}
 		return
 	}
+	if index := strings.Index(line, vllmplugin.UnsupportedPrefix); index >= 0 && !slices.Contains(o.pluginReports, line[index:]) {
+		o.pluginReports = append(o.pluginReports, line[index:])
+	}
 	o.lastLines = appendRecent(o.lastLines, line)
 	if len(o.errorLines) < quotedLineCount && !warningPattern.MatchString(line) {
 		o.errorLines = appendRecent(o.errorLines, extractError(line))
@@ -106,6 +113,12 @@ func (o *outputRecorder) hasLoggedReasoningParser() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.hasParserSetting
+}
+
+func (o *outputRecorder) listPluginReports() []string {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.Clone(o.pluginReports)
 }
 
 // beginRedaction must precede the first request of a client.

@@ -33,8 +33,15 @@ type server struct {
 	closeOnce sync.Once
 }
 
+// startOptions are the differences from the start of a serving engine.
+type startOptions struct {
+	// isRandom means that arguments or environment replace the weights with random ones.
+	isRandom               bool
+	arguments, environment []string
+}
+
 // startServer must be called between gate.beginStart and gate.endStart.
-func (e *Engine) startServer(weights *store.Version, extraArguments ...string) (_ *server, err error) {
+func (e *Engine) startServer(weights *store.Version, options startOptions) (_ *server, err error) {
 	config, computed, err := e.computeProfile(weights)
 	if err != nil {
 		return nil, err
@@ -56,15 +63,19 @@ func (e *Engine) startServer(weights *store.Version, extraArguments ...string) (
 		return nil, err
 	}
 	s.client = client{baseURL: "http://" + s.endpoint.getHost(), model: modelEntry{Name: modelName}, healthPath: config.HealthPath, idleTimeout: config.IdleTimeout}
-	if s.link, s.linkError = e.links.createLink(computed, weights.Directory()); s.linkError == nil {
+	linkName := digest.Short()
+	if options.isRandom {
+		linkName = "random-" + computed.Digest().Short()
+	}
+	if s.link, s.linkError = e.links.createLink(linkName, weights.Directory()); s.linkError == nil {
 		s.cleanups = append(s.cleanups, func() { e.links.removeLink(s.link) })
 	}
 	replacer := strings.NewReplacer(directoryPlaceholder, cmp.Or(s.link, weights.Directory()), addressPlaceholder, address, modelPlaceholder, modelName)
-	environment := buildEnvironment(expandTemplates(config.Environment, replacer), privateDirectory)
+	environment := append(buildEnvironment(expandTemplates(config.Environment, replacer), privateDirectory), options.environment...)
 	if config.canSwap() {
 		environment = append(environment, "VLLM_SERVER_DEV_MODE=1") // It adds /collective_rpc.
 	}
-	s.process, err = startProcess(e.gate, append(expandTemplates(config.Command, replacer), extraArguments...), environment, s.logger.With("digest", digest))
+	s.process, err = startProcess(e.gate, append(expandTemplates(config.Command, replacer), options.arguments...), environment, s.logger.With("digest", digest))
 	return s, err
 }
 

@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,11 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidwall/gjson"
 	"golang.org/x/sys/unix"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
-	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -27,20 +24,17 @@ const (
 	loadFormatFlag       = "--load-format"
 	maxResetAttemptCount = 100
 	resetRetryDelay      = 20 * time.Millisecond
-	// The fingerprint's prompt spans several blocks of the KV cache, and its output uses the decode kernels and graphs.
-	fingerprintPromptLength = 160
-	fingerprintOutputLength = 8
-	// Every vocabulary has the IDs below fingerprintTokenLimit.
-	fingerprintTokenLimit = 251
 )
 
 // rankReply is one rank's result of a method of vllmplugin.SwapExtension.
 type rankReply struct {
 	Nonce         string   `json:"nonce"`
 	Platform      string   `json:"platform"`
-	NoSwapReasons []string `json:"obstacles"`
+	NoSwapReasons []string `json:"no_swap_reasons"`
 	// DirectoryInode identifies the directory that the rank has read.
 	DirectoryInode uint64 `json:"directory_inode"`
+	// Error is why a reference has not built its model.
+	Error string `json:"error"`
 	// These are digests.
 	Parameters string `json:"parameters"`
 	Derived    string `json:"derived"`
@@ -49,8 +43,10 @@ type rankReply struct {
 	Moved     []string `json:"moved"`
 }
 
-func (r rankReply) checkReload(expectedInode uint64) error {
+func (r rankReply) checkLoad(expectedInode uint64) error {
 	switch {
+	case r.Error != "":
+		return fmt.Errorf("failed: %.500s", r.Error)
 	case r.DirectoryInode != expectedInode:
 		return errors.New("read another directory than the version's")
 	case len(r.Unwritten) > 0:
@@ -142,20 +138,26 @@ func (s *server) restoreLoadFormat(ctx context.Context) error {
 	return nil
 }
 
-// Swap implements engine.Process.
-func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (engine.Swappable, []byte, error) {
+// loadInPlace points the link at weights, and makes every rank read them with method.
+func (s *server) loadInPlace(ctx context.Context, weights *store.Version, method string) ([]rankReply, error) {
 	var directory unix.Stat_t
 	if err := errors.Join(replaceLink(s.link, weights.Directory()), unix.Stat(weights.Directory(), &directory)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	replies, err := s.callExtension(ctx, "gulmora_swap")
+	replies, err := s.callExtension(ctx, method)
+	for rank, reply := range replies {
+		if err := reply.checkLoad(directory.Ino); err != nil {
+			return nil, fmt.Errorf("the load on rank %d %w", rank, err)
+		}
+	}
+	return replies, err
+}
+
+// Swap implements engine.Process.
+func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (engine.Swappable, []byte, error) {
+	replies, err := s.loadInPlace(ctx, weights, "gulmora_swap")
 	if err != nil {
 		return nil, nil, err
-	}
-	for rank, reply := range replies {
-		if err := reply.checkReload(directory.Ino); err != nil {
-			return nil, nil, fmt.Errorf("the reload on rank %d %w", rank, err)
-		}
 	}
 	if err := s.invalidatePrefixCache(ctx); err != nil {
 		return nil, nil, err
@@ -177,47 +179,4 @@ func (s *server) invalidatePrefixCache(ctx context.Context) error {
 		}
 		_ = backoff.Sleep(ctx, resetRetryDelay) // The next attempt fails too.
 	}
-}
-
-// TakeFingerprint implements engine.Swappable.
-func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error) {
-	// vLLM fails the request if a corrupt parameter makes a logprob NaN.
-	logprobs, logprobsError := s.computeLogprobs(ctx)
-	replies, err := s.callExtension(ctx, "gulmora_get_digests")
-	if err != nil {
-		return nil, cmp.Or(logprobsError, err)
-	}
-	return &controlv1.Fingerprint{
-		ParameterDigest: combineDigests(replies, getParameters), Logprobs: logprobs,
-		DerivedDigest: combineDigests(replies, func(reply rankReply) string { return reply.Derived }),
-	}, logprobsError
-}
-
-// computeLogprobs forces every token, so that a rounding error changes only its own logprob.
-func (s *server) computeLogprobs(ctx context.Context) (logprobs []float32, err error) {
-	prompt := make([]int, fingerprintPromptLength)
-	for index := range prompt {
-		prompt[index] = index * 37 % fingerprintTokenLimit
-	}
-	body, err := json.Marshal(map[string]any{
-		"model": s.model.Name, "prompt": prompt, "echo": true, "logprobs": 0, "cache_salt": rand.Text(), "temperature": 0,
-		"max_tokens": fingerprintOutputLength, "ignore_eos": true, "allowed_token_ids": []int{fingerprintTokenLimit - 1},
-	})
-	if err != nil {
-		return nil, err
-	}
-	response, err := s.postJSON(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), body)
-	if err != nil {
-		return nil, err
-	}
-	for _, value := range gjson.Get(response, "choices.0.logprobs.token_logprobs").Array() {
-		if value.Type == gjson.Number {
-			logprobs = append(logprobs, float32(value.Num))
-		}
-	}
-	// The first token has no logprob.
-	if expected := fingerprintPromptLength - 1 + fingerprintOutputLength; len(logprobs) != expected {
-		return nil, fmt.Errorf("the engine returned %d logprobs, expected %d", len(logprobs), expected)
-	}
-	return logprobs, nil
 }

@@ -45,35 +45,22 @@ func TestDocumentedCommandsSwapOnlyWhereSupported(t *testing.T) {
 	require.Equal(t, map[string]bool{"vllm": true, "llama-server": false, "python3": false}, canSwapByProgram)
 }
 
-func TestRestartsOfOneProfileShareADirectoryName(t *testing.T) {
+// The name selects the engine's compile cache.
+func TestOnlyStartsOfOneVersionShareADirectoryName(t *testing.T) {
 	adapter, versions := newTestEngine(t, mockserver.GetCommand()...), enginetest.OpenStore(t)
-	load := func(token, readme string) *instance {
-		return loadInstance(t, adapter, enginetest.Files{mockserver.TokenFile: []byte(token), "README.md": []byte(readme)}.StageComplete(t, versions))
+	stageVersion := func(readme string) *store.Version {
+		return enginetest.Files{mockserver.TokenFile: []byte("a"), "README.md": []byte(readme)}.StageComplete(t, versions)
 	}
-	first, beside := load("a", "1"), load("a", "2")
+	weights := stageVersion("1")
+	first, beside := loadInstance(t, adapter, weights), loadInstance(t, adapter, weights)
 	require.NotEqual(t, first.link, beside.link)
 	first.Close()
-	require.NotEqual(t, first.link, load("b", "1").link)
-	restarted := load("a", "3")
-	require.Equal(t, first.link, restarted.link)
-	readme, err := os.ReadFile(filepath.Join(restarted.link, "README.md"))
+	require.NotEqual(t, first.link, loadInstance(t, adapter, stageVersion("2")).link, "another version of the profile")
+	started, err := adapter.StartReference(t.Context(), weights)
 	require.NoError(t, err)
-	require.Equal(t, "3", string(readme))
-}
-
-func TestVLLMHasOneCompileCacheKeyForVersionsOfOneProfile(t *testing.T) {
-	server, _ := enginetest.GetSwappingVLLMServer(t)
-	adapter, versions := newTestEngine(t, server.Command...), enginetest.OpenStore(t)
-	adapter.config.Environment = server.Environment
-	getCacheKey := func(seed uint64) string {
-		loaded := loadInstance(t, adapter, server.GenerateModel(seed).StageComplete(t, versions))
-		defer loaded.Close()
-		response, err := loaded.postJSON(t.Context(), "/collective_rpc", []byte(`{"method":"get_compile_cache_key"}`))
-		require.NoError(t, err)
-		require.NotEmpty(t, gjson.Get(response, "results.0.config").String())
-		return response
-	}
-	require.Equal(t, getCacheKey(1), getCacheKey(2))
+	defer started.Close()
+	require.NotEqual(t, first.link, started.(*reference).link)
+	require.Equal(t, first.link, loadInstance(t, adapter, weights).link)
 }
 
 func TestVLLMKeepsNoNaNOfTheEarlierVersionInItsKVCache(t *testing.T) {
@@ -82,10 +69,7 @@ func TestVLLMKeepsNoNaNOfTheEarlierVersionInItsKVCache(t *testing.T) {
 	adapter.config.Environment = server.Environment
 	// One infinite weight of the first layer makes the second layer's keys NaN.
 	files := enginetest.TransformersModel{Seed: 2}.Generate()
-	weights := files[enginetest.VLLMWeightsFile]
-	dataOffset := 8 + binary.LittleEndian.Uint64(weights)
-	dataOffset += gjson.GetBytes(weights[8:], `model\.layers\.0\.mlp\.down_proj\.weight.data_offsets.0`).Uint()
-	binary.LittleEndian.PutUint32(weights[dataOffset:], math.Float32bits(float32(math.Inf(1))))
+	binary.LittleEndian.PutUint32(findTensor(files, "model.layers.0.mlp.down_proj.weight"), math.Float32bits(float32(math.Inf(1))))
 	f := &swapFixture{versions: [2]*store.Version{server.GenerateModel(1).StageComplete(t, versions), files.StageComplete(t, versions)}}
 	started := loadInstance(t, adapter, f.versions[0])
 	countNaNs := func() int64 {
@@ -100,6 +84,13 @@ func TestVLLMKeepsNoNaNOfTheEarlierVersionInItsKVCache(t *testing.T) {
 	require.Positive(t, countNaNs())
 	f.requireExactSwap(t, 0)
 	require.Zero(t, countNaNs())
+}
+
+// findTensor returns the bytes of a tensor, which the caller may change.
+func findTensor(files enginetest.Files, name string) []byte {
+	weights := files[enginetest.VLLMWeightsFile]
+	offsets := gjson.GetBytes(weights[8:], gjson.Escape(name)+".data_offsets").Array()
+	return weights[8+binary.LittleEndian.Uint64(weights):][offsets[0].Uint():offsets[1].Uint()]
 }
 
 // swapFixture is one vLLM with two ranks, and the answers of fresh starts.
@@ -229,7 +220,7 @@ func TestSwapOnVLLMWithTwoRanks(t *testing.T) {
 	})
 	t.Run("a tensor that one rank skips is found", func(t *testing.T) {
 		faults.Inject(t, "skip-k_proj")
-		require.ErrorContains(t, f.swapProcess(t, f.loaded.Detach(), 0), "did not overwrite model.model.layers.0.self_attn.qkv_proj.weight")
+		require.ErrorContains(t, f.swapProcess(t, f.loaded.Detach(), 0), "did not overwrite model.layers.0.self_attn.qkv_proj.weight")
 	})
 	t.Run("a reload of the old directory is found", func(t *testing.T) {
 		link := process.link

@@ -65,13 +65,15 @@ func RunIfRequested() {
 }
 
 // Listen binds a loopback port with SO_REUSEPORT, as vLLM does.
-func Listen(port int) (net.Listener, error) {
+func Listen(port int) (net.Listener, error) { return listen("127.0.0.1", port) }
+
+func listen(host string, port int) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 		})
 	}}
-	return config.Listen(context.Background(), "tcp", fmt.Sprint("127.0.0.1:", port))
+	return config.Listen(context.Background(), "tcp", net.JoinHostPort(host, strconv.Itoa(port)))
 }
 
 type server struct {
@@ -90,7 +92,8 @@ func run(arguments []string) error {
 	flags.StringVar(&s.modelName, "model", "mock", "the name in /v1/models")
 	flags.BoolVar(&s.healthWaitsForScheduler, "sglang-health", false, "make /health wait for a scheduler step, as SGLang's does")
 	flags.BoolVar(&s.lacksChatTemplate, "no-chat-template", false, "refuse chat requests")
-	port := flags.Int("port", 0, "the loopback port")
+	host := flags.String("host", "127.0.0.1", "the address to listen on")
+	port := flags.Int("port", 0, "the port")
 	loadDelay := flags.Duration("load-delay", 0, "the time before the server listens")
 	tokenSuffix := flags.String("token-suffix", "", "text after each token")
 	if err := flags.Parse(arguments); err != nil {
@@ -102,7 +105,7 @@ func run(arguments []string) error {
 	}
 	s.token = string(token) + *tokenSuffix
 	time.Sleep(*loadDelay)
-	listener, err := Listen(*port)
+	listener, err := listen(*host, *port)
 	if err != nil {
 		return err
 	}

@@ -57,6 +57,12 @@ func ParseStart(data []byte) (start Start) {
 // SwapExtension is the value of vLLM's --worker-extension-cls that adds the RPCs of a swap.
 const SwapExtension = "gulmora_vllm.swap.SwapExtension"
 
+// ReferenceVariable is the entry of the environment that makes vLLM start with random weights, as a reference engine.
+const ReferenceVariable = "GULMORA_REFERENCE=1"
+
+// UnsupportedPrefix begins a line of vLLM's output that names a feature which the plugin cannot provide, and why.
+const UnsupportedPrefix = "the gulmora plugin cannot "
+
 //go:embed python/gulmora_vllm/*.py python/gulmora_vllm-1.dist-info
 var files embed.FS
 

@@ -2,13 +2,18 @@
 import os
 import pathlib
 import time
+from collections.abc import Callable, Iterator
+from typing import Any
 
 import torch
+from derived_faults import install_fault
+from piecewise_compilation import enable_piecewise_compilation
 
+Function = Callable[..., Any]
 DIRECTORY = pathlib.Path(__file__).parent
 
 
-def claim_fault(name, model_path=""):
+def claim_fault(name: str, model_path: str) -> bool:
     """Returns true in only one process, which records its model's path."""
     try:
         (DIRECTORY / name).rename(DIRECTORY / "claiming")
@@ -19,27 +24,31 @@ def claim_fault(name, model_path=""):
     return True
 
 
-def apply_faults(step, model_path):
+def apply_faults(step: str, model_path: str) -> None:
     if claim_fault("fail-" + step, model_path):
         raise RuntimeError("injected failure")
     if claim_fault("hang-" + step, model_path):
         time.sleep(3600)
 
 
-def wrap_method(owner, name, wrapper):
+def wrap_method(owner: Any, name: str, wrapper: Function) -> None:
     original = getattr(owner, name)
     setattr(owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options))
 
 
-def reload_weights(original, runner):
+def reload_weights(original: Function, runner: Any) -> None:
     apply_faults("before-reload", runner.model_config.model)
     original(runner)
-    if os.environ.get("DERIVED_TENSOR") == "refreshed" and not (DIRECTORY / "stop-refreshing").exists():
-        install_weight_copy(runner.get_model())
+    name = os.environ.get("DERIVED_TENSOR")
+    if name in ("refreshed", "python-float") and not (DIRECTORY / "stop-refreshing").exists():
+        install_fault(runner.get_model(), name)
+    if claim_fault("permute-reload", runner.model_config.model):
+        groups = runner.get_model().model.layers[0].self_attn.o_proj.weight.data.view(-1, 16)
+        groups[[0, 1]] = groups[[1, 0]]
     apply_faults("after-reload", runner.model_config.model)
 
 
-def get_all_weights(original, loader, model_config, model):
+def get_all_weights(original: Function, loader: Any, model_config: Any, model: Any) -> Iterator[tuple[str, torch.Tensor]]:
     for index, (name, tensor) in enumerate(original(loader, model_config, model)):
         if index == 8:
             apply_faults("halfway", model_config.model)
@@ -47,70 +56,70 @@ def get_all_weights(original, loader, model_config, model):
             yield name, tensor
 
 
-def reset_prefix_cache(original, core):
+def reset_prefix_cache(original: Function, core: Any) -> Any:
     apply_faults("reset", core.vllm_config.model_config.model)
     core.awaits_probe = True
     return original(core)
 
 
-def add_request(original, core, *arguments):
-    """The first request after a reset of the prefix cache is the worker's probe."""
+def add_request(original: Function, core: Any, *arguments: Any) -> Any:
+    """The first request after a reset of the prefix cache is the worker's own."""
     if vars(core).pop("awaits_probe", False):
         apply_faults("probe", core.vllm_config.model_config.model)
     return original(core, *arguments)
 
 
-def get_compile_cache_key(worker):
-    """Returns the factors of the cache key in vllm/compilation/backends.py, except those of the installed code."""
-    from vllm import envs
-    return {"environment": envs.compute_hash(), "config": worker.vllm_config.compute_hash()}
-
-
-def count_cached_nans(worker):
+def count_cached_nans(worker: Any) -> dict[str, int]:
     return {"count": sum(int(cache.isnan().sum()) for cache in worker.model_runner.kv_caches)}
 
 
-def copy_one_weight(original, model, *arguments):
-    original(model, *arguments)
-    install_weight_copy(model)
+def set_derived_fault(worker: Any, name: str) -> None:
+    """Gives the process the state that it would have after a start with DERIVED_TENSOR=name."""
+    os.environ["DERIVED_TENSOR"] = name
+    install_fault(worker.model_runner.get_model(), name)
+    from gulmora_vllm import swap
+    swap.derived_values = type(swap.derived_values)()
 
 
-def corrupt_parameter(original, model, model_config, *arguments):
+def initialize_model(original: Function, *arguments: Any, **options: Any) -> Any:
+    """Adds a buffer that nothing writes. Its memory has just held random numbers."""
+    model = original(*arguments, **options)
+    torch.empty(64).copy_(torch.frombuffer(bytearray(os.urandom(256)), dtype=torch.float32))
+    model.unused_buffer = torch.empty(64)
+    return model
+
+
+def process_weights(original: Function, model: Any, model_config: Any, *arguments: Any) -> None:
     original(model, model_config, *arguments)
     if claim_fault("corrupt-start", model_config.model):
         model.model.layers[0].self_attn.o_proj.weight.data.neg_()
     if claim_fault("infinite-start", model_config.model):
         model.model.layers[0].input_layernorm.weight.data[0] = float("inf")
+    if "DERIVED_TENSOR" in os.environ:
+        install_fault(model, os.environ["DERIVED_TENSOR"])
 
 
-def install_weight_copy(model):
-    """Makes one layer compute with a copy of its weight, as repacking and quantizing kernels do."""
-    layer = model.model.layers[1].self_attn.o_proj
-    copy = layer.weight.detach().clone()
-    layer.cpu_linear = lambda inputs, weight, bias: torch.nn.functional.linear(inputs, copy, bias)
-    if os.environ["DERIVED_TENSOR"] == "attribute":
-        layer.repacked_weight = copy
-
-
-def execute_slowly(original, *arguments):
+def execute_slowly(original: Function, *arguments: Any) -> Any:
     end_time = time.monotonic() + float(os.environ["STEP_SECONDS"])
     output = original(*arguments)
     time.sleep(max(end_time - time.monotonic(), 0))
     return output
 
 
-def register():
+def register() -> None:
     from vllm.model_executor.model_loader import base_loader, default_loader
+    from vllm.model_executor.models.llama import LlamaForCausalLM
     from vllm.v1.engine.core import EngineCore
     from vllm.v1.worker.cpu_model_runner import CPUModelRunner
     from vllm.v1.worker.cpu_worker import CPUWorker
-    CPUWorker.get_compile_cache_key, CPUWorker.count_cached_nans = get_compile_cache_key, count_cached_nans
+    CPUWorker.count_cached_nans, CPUWorker.set_derived_fault = count_cached_nans, set_derived_fault
     wrap_method(CPUModelRunner, "reload_weights", reload_weights)
     wrap_method(default_loader.DefaultModelLoader, "get_all_weights", get_all_weights)
     wrap_method(EngineCore, "reset_prefix_cache", reset_prefix_cache)
     wrap_method(EngineCore, "add_request", add_request)
-    wrap_method(base_loader, "process_weights_after_loading", corrupt_parameter)
-    if "DERIVED_TENSOR" in os.environ:
-        wrap_method(base_loader, "process_weights_after_loading", copy_one_weight)
+    wrap_method(LlamaForCausalLM, "_init_model", initialize_model)
+    wrap_method(base_loader, "process_weights_after_loading", process_weights)
     if "STEP_SECONDS" in os.environ:
         wrap_method(CPUModelRunner, "execute_model", execute_slowly)
+    if "PIECEWISE_COMPILATION" in os.environ:
+        enable_piecewise_compilation()

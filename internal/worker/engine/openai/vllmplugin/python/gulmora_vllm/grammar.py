@@ -2,6 +2,7 @@
 import bisect
 import functools
 import logging
+from typing import Any
 
 import vllm
 
@@ -10,22 +11,22 @@ SUPPORTED_VERSION = "0.10.2"
 ARGUMENT_NAME = "gulmora"
 
 # The names of the sampling parameters that wrap_compilation has made exact.
-exact_parameters = set()
+exact_parameters: set[str] = set()
 
 
-def build_extra_arguments(replayed_count):
+def build_extra_arguments(replayed_count: int) -> dict[str, Any]:
     """The value is an object, which the API does not accept from a client."""
     return {ARGUMENT_NAME: {"replayed_count": replayed_count}}
 
 
-def wrap_compilation():
+def wrap_compilation() -> None:
     if vllm.__version__.partition("+")[0] != SUPPORTED_VERSION:
-        return
+        raise RuntimeError(f"that needs vLLM {SUPPORTED_VERSION}, and this is {vllm.__version__}")
     from vllm.v1.structured_output import StructuredOutputManager
     create_grammar = StructuredOutputManager._async_create_grammar
 
     @functools.wraps(create_grammar)
-    def create_advanced_grammar(manager, request):
+    def create_advanced_grammar(manager: Any, request: Any) -> Any:
         compiled = create_grammar(manager, request)
         argument = (request.sampling_params.extra_args or {}).get(ARGUMENT_NAME)
         if isinstance(argument, dict):
@@ -38,7 +39,7 @@ def wrap_compilation():
     exact_parameters.add("guided_decoding")
 
 
-def list_constrained_tokens(reasoner, prompt_token_ids, replayed_count):
+def list_constrained_tokens(reasoner: Any, prompt_token_ids: list[int], replayed_count: int) -> list[int]:
     """Returns the replayed tokens after the end of any reasoning."""
     start = len(prompt_token_ids) - replayed_count
     if reasoner is not None:

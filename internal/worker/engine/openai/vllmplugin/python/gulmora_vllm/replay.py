@@ -9,6 +9,8 @@ import inspect
 import struct
 import types
 import zlib
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
+from typing import Any
 
 from vllm.outputs import CompletionOutput, RequestOutput
 from vllm.sampling_params import SamplingParams
@@ -31,13 +33,14 @@ REPLAY_BATCH_SIZE = 16
 ABSENT_TOKEN_IDS = '"token_ids":null'
 
 
-def is_replayable(prompt, parameters):
+def is_replayable(prompt: Any, parameters: SamplingParams) -> bool:
     names = set(parameters.__struct_fields__) - EXACT_PARAMETERS - grammar.exact_parameters
     return (isinstance(prompt, dict) and "prompt_token_ids" in prompt and prompt.keys() <= TEXT_PROMPT_KEYS and
-            all((getattr(parameters, name) or None) == (getattr(DEFAULT_PARAMETERS, name) or None) for name in names) and parameters.logprobs is None)
+            all((getattr(parameters, name) or None) == (getattr(DEFAULT_PARAMETERS, name) or None) for name in names) and
+            parameters.logprobs is None and (parameters.seed is None or parameters.temperature == 0 or parameters.top_k == 1))
 
 
-def build_engine_parameters(parameters, replayed_count):
+def build_engine_parameters(parameters: SamplingParams, replayed_count: int) -> SamplingParams:
     engine_parameters = copy.copy(parameters)
     engine_parameters.max_tokens -= replayed_count
     engine_parameters.min_tokens = max(parameters.min_tokens - replayed_count, 0)
@@ -49,7 +52,7 @@ def build_engine_parameters(parameters, replayed_count):
 class ReplayClient(UsageClient):
     """The engine client of a request for one choice. It reports the ID of every token, also of one for which a parser has no event."""
 
-    def __init__(self, engine_client, replayed_token_ids, has_parser):
+    def __init__(self, engine_client: Any, replayed_token_ids: list[int], has_parser: bool) -> None:
         super().__init__(engine_client)
         self.replayed_token_ids = replayed_token_ids
         # vLLM joins tokens whenever a stream lags, and its parsers' results depend on that. With a parser
@@ -57,9 +60,9 @@ class ReplayClient(UsageClient):
         self.has_parser = has_parser
         self.is_replayable = False
         self.prompt_checksum = ""
-        self.unreported_token_ids = []
+        self.unreported_token_ids: list[int] = []
 
-    def generate(self, prompt, parameters, request_id, *arguments, **options):
+    def generate(self, prompt: Any, parameters: SamplingParams, request_id: str, *arguments: Any, **options: Any) -> Any:
         if self.prompt_token_counts:
             # The handler has run a built-in tool, whose output no checkpoint has.
             self.queue_event(format_event("gulmora.tokens", None))
@@ -78,7 +81,7 @@ class ReplayClient(UsageClient):
         request = types.SimpleNamespace(request_id=request_id, prompt_token_ids=prompt["prompt_token_ids"], prompt_embeds=None, sampling_params=parameters)
         return self.generate_steps(request, outputs)
 
-    async def generate_steps(self, request, outputs):
+    async def generate_steps(self, request: Any, outputs: AsyncGenerator[RequestOutput, None]) -> AsyncIterator[RequestOutput]:
         tokenizer = self.engine_client.get_tokenizer()
         detokenizer = IncrementalDetokenizer.from_new_request(await tokenizer if inspect.isawaitable(tokenizer) else tokenizer, request)
         # The engine's prefill overlaps the replay.
@@ -105,7 +108,7 @@ class ReplayClient(UsageClient):
             if not first_output.cancel():
                 await outputs.aclose()
 
-    def split_output(self, detokenizer, output):
+    def split_output(self, detokenizer: IncrementalDetokenizer, output: CompletionOutput) -> Iterator[CompletionOutput]:
         """Yields the steps of output, with the text of detokenizer. The last has any finish_reason."""
         start = 0
         for end, token_id in enumerate(output.token_ids, 1):
@@ -121,22 +124,22 @@ class ReplayClient(UsageClient):
         if not output.token_ids and output.finish_reason is not None:
             yield output
 
-    def wrap_step(self, request, step):
+    def wrap_step(self, request: Any, step: CompletionOutput) -> RequestOutput:
         self.unreported_token_ids += step.token_ids
         return RequestOutput(request_id=request.request_id, prompt=None, prompt_token_ids=request.prompt_token_ids, prompt_logprobs=None,
                              outputs=[step], finished=step.finish_reason is not None, num_cached_tokens=self.cached_token_count)
 
-    def describe_stream(self):
+    def describe_stream(self) -> dict[str, Any]:
         return super().describe_stream() | {
             "is_replayable": self.is_replayable, "replays_grammars": bool(grammar.exact_parameters), "prompt_checksum": self.prompt_checksum}
 
-    def annotate_event(self, event):
+    def annotate_event(self, event: str) -> str:
         # A JSON string cannot contain this text, because its quotes would be escaped.
         before, separator, after = event.rpartition(ABSENT_TOKEN_IDS)
         if not separator or not self.is_replayable:
             return event
         return f'{before}"token_ids":[{",".join(map(str, self.take_unreported_token_ids()))}]{after}'
 
-    def take_unreported_token_ids(self):
+    def take_unreported_token_ids(self) -> list[int]:
         token_ids, self.unreported_token_ids = self.unreported_token_ids, []
         return token_ids

@@ -1,82 +1,85 @@
 """The RPCs with which a worker swaps weights. Every rank runs them, between two steps of the scheduler."""
-import hashlib
-import math
 import os
+from typing import Any
 
 import torch
 import vllm
 
-from . import prefix_cache
+from . import fingerprint, prefix_cache, reference
+from .completeness import can_hold_nan, fill_with_nan, has_nan
 
-CHECKSUM_BLOCK_BYTES = 1024
+Reply = dict[str, Any]
+# These methods of speculative decoding have no draft model.
+WEIGHTLESS_SPECULATION = {"ngram", "ngram_gpu", "suffix"}
 
-
-def compute_digest(values):
-    """Hashes the sums of each tensor's blocks, which its device computes at the speed of its memory."""
-    digest = hashlib.sha256()
-    for name, value in sorted(values.items()):
-        if not isinstance(value, torch.Tensor):
-            digest.update(f"{name} {value!r}".encode())
-            continue
-        data = value.detach().reshape(-1).view(torch.uint8)
-        blocks, rest = data.tensor_split([len(data) - len(data) % CHECKSUM_BLOCK_BYTES])
-        digest.update(f"{name} {value.dtype} {value.shape}".encode())
-        digest.update(blocks.view(torch.int64).view(-1, CHECKSUM_BLOCK_BYTES // 8).sum(1).cpu().numpy())
-        digest.update(rest.cpu().numpy())
-    return digest.hexdigest()
+derived_values = fingerprint.DerivedValues()
 
 
-def list_modules(runner):
-    draft_model = getattr(getattr(runner, "drafter", None), "model", None)
-    models = torch.nn.ModuleDict({"model": runner.get_model(), "draft": draft_model})
-    return dict(models.named_modules())
+def zero_kv_cache(runner: Any) -> None:
+    """A start has a cache of zeros. A kernel that masks the unused part of a block by multiplication would keep a NaN of the earlier version."""
+    for cache in runner.kv_caches:
+        for tensor in cache if isinstance(cache, (list, tuple)) else [cache]:
+            tensor.zero_()
 
 
-def list_parameters(runner):
-    return dict(list_modules(runner)[""].named_parameters())
+def list_no_swap_reasons(worker: Any) -> list[str]:
+    runner, config = worker.model_runner, worker.vllm_config
+    speculation = config.speculative_config
+    reasons = {
+        "its encoder cache outlives a swap": getattr(runner, "supports_mm_inputs", config.model_config.is_multimodal_model),
+        "its KV connector outlives a swap": config.kv_transfer_config is not None,
+        "vLLM does not reload a draft model": speculation is not None and speculation.method not in WEIGHTLESS_SPECULATION,
+        "vLLM returns the replies of only one data-parallel engine": config.parallel_config.data_parallel_size > 1,
+        "it has not loaded the gulmora plugin": not prefix_cache.is_reporting,
+        "its worker has no reload_weights": not hasattr(worker, "reload_weights"),
+        "its model runner has no kv_caches": not hasattr(runner, "kv_caches"),
+        "its model path is not the symbolic link {directory}": not os.path.islink(config.model_config.model.rstrip("/")),
+    }
+    return [reason for reason, applies in reasons.items() if applies]
 
 
-def list_derived_values(runner):
-    """Returns the tensors and floats of the modules that are not parameters, such as scales and repacked weights."""
-    values = {}
-    for prefix, module in list_modules(runner).items():
-        attributes = vars(module) | vars(getattr(module, "impl", module)) | dict(module.named_buffers(recurse=False))
-        values |= {f"{prefix}.{name}": value for name, value in attributes.items()
-                   if isinstance(value, (torch.Tensor, float)) and name != "kv_cache"}
-    return values
+def describe_load(worker: Any, nonce: str) -> Reply:
+    return {"nonce": nonce, "directory_inode": os.stat(worker.model_config.model).st_ino}
 
 
 class SwapExtension:
-    """Each method returns its nonce, because after a failed RPC vLLM can answer with the reply to an earlier one."""
+    """vLLM adds these methods to its worker. Each returns its nonce, because after a failed RPC vLLM can answer with the reply to an earlier one."""
 
-    def gulmora_describe(self, nonce):
+    def gulmora_describe(self: Any, nonce: str) -> Reply:
         device_name = torch.cuda.get_device_name() if self.device_config.device_type == "cuda" else self.device_config.device_type
-        no_swap_reasons = {
-            "its encoder cache outlives a swap": getattr(self.model_runner, "supports_mm_inputs", self.model_config.is_multimodal_model),
-            "its KV connector outlives a swap": self.vllm_config.kv_transfer_config is not None,
-            "vLLM returns the replies of only one data-parallel engine": self.parallel_config.data_parallel_size > 1,
-            "it has not loaded the gulmora plugin": not prefix_cache.is_reporting,
-            "its model path is not the symbolic link {directory}": not os.path.islink(self.model_config.model.rstrip("/")),
-        }
-        return {"nonce": nonce, "platform": f"vLLM {vllm.__version__}, PyTorch {torch.__version__}, {device_name}",
-                "obstacles": [reason for reason, applies in no_swap_reasons.items() if applies]}
+        platform = f"vLLM {vllm.__version__}, PyTorch {torch.__version__}, {device_name}, fingerprint {fingerprint.METHOD_VERSION}"
+        return {"nonce": nonce, "platform": platform, "no_swap_reasons": list_no_swap_reasons(self)}
 
-    def gulmora_get_digests(self, nonce):
-        return {"nonce": nonce, "parameters": compute_digest(list_parameters(self.model_runner)),
-                "derived": compute_digest(list_derived_values(self.model_runner))}
+    def gulmora_observe(self: Any, nonce: str) -> Reply:
+        derived_values.observe(self.model_runner.get_model())
+        return {"nonce": nonce}
+
+    def gulmora_get_digests(self: Any, nonce: str) -> Reply:
+        model = self.model_runner.get_model()
+        return {"nonce": nonce, "parameters": fingerprint.compute_parameter_digest(model), "derived": derived_values.compute_digest(model)}
 
     @torch.no_grad()
-    def gulmora_swap(self, nonce):
-        addresses = {name: parameter.data_ptr() for name, parameter in list_parameters(self.model_runner).items()}
-        for parameter in list_parameters(self.model_runner).values():
-            if parameter.is_floating_point():
-                parameter.fill_(math.nan)
+    def gulmora_swap(self: Any, nonce: str) -> Reply:
+        model = self.model_runner.get_model()
+        derived_values.begin_load(model)
+        addresses = {name: parameter.data_ptr() for name, parameter in model.named_parameters()}
+        for parameter in filter(can_hold_nan, model.parameters()):
+            fill_with_nan(parameter.data)
         self.reload_weights()
-        # A start has a cache of zeros. A kernel that masks the unused part of a block by multiplication would keep a NaN of the earlier version.
-        for cache in self.model_runner.kv_caches:
-            for tensor in cache if isinstance(cache, (list, tuple)) else [cache]:
-                tensor.zero_()
-        parameters = list_parameters(self.model_runner)
-        return {"nonce": nonce, "parameters": compute_digest(parameters), "directory_inode": os.stat(self.model_config.model).st_ino,
-                "unwritten": [name for name, parameter in parameters.items() if parameter.sum(dtype=torch.float32).isnan()],
-                "moved": [name for name, parameter in parameters.items() if parameter.data_ptr() != addresses.get(name)]}
+        zero_kv_cache(self.model_runner)
+        parameters = dict(model.named_parameters())
+        return describe_load(self, nonce) | {
+            "parameters": fingerprint.compute_parameter_digest(model),
+            "unwritten": [name for name, parameter in parameters.items() if can_hold_nan(parameter) and has_nan(parameter.data)],
+            "moved": [name for name, parameter in parameters.items() if parameter.data_ptr() != addresses.get(name)]}
+
+    @torch.no_grad()
+    def gulmora_rebuild(self: Any, nonce: str) -> Reply:
+        derived_values.begin_load(self.model_runner.get_model())
+        try:
+            reference.rebuild_model(self.model_runner)
+        except Exception as error:
+            # vLLM's response would not have the message. A reference has seen no prompt that it could quote.
+            return {"nonce": nonce, "error": f"{type(error).__name__}: {error}"}
+        zero_kv_cache(self.model_runner)
+        return describe_load(self, nonce)

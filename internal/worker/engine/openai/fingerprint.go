@@ -1,0 +1,74 @@
+package openai
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+)
+
+// A change of these constants needs a new METHOD_VERSION in the plugin's fingerprint.py.
+const (
+	// The fingerprint's prompt spans several blocks of the KV cache, and its decode steps have kernels and graphs of their own.
+	fingerprintPromptLength = 160
+	fingerprintDecodeCount  = 16
+	// A shorter request precedes it. What differs between the two is a scratch buffer.
+	precedingPromptLength = 8
+	precedingDecodeCount  = 1
+	// Every vocabulary has the IDs below fingerprintTokenLimit.
+	fingerprintTokenLimit = 251
+)
+
+// TakeFingerprint implements engine.Fingerprinter.
+func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error) {
+	// vLLM fails a request if a corrupt parameter makes a logprob NaN.
+	_, precedingError := s.computeLogprobs(ctx, precedingPromptLength, precedingDecodeCount)
+	if _, err := s.callExtension(ctx, "gulmora_observe"); err != nil {
+		return nil, cmp.Or(precedingError, err)
+	}
+	logprobs, logprobsError := s.computeLogprobs(ctx, fingerprintPromptLength, fingerprintDecodeCount)
+	replies, err := s.callExtension(ctx, "gulmora_get_digests")
+	if err != nil {
+		return nil, cmp.Or(logprobsError, err)
+	}
+	return &controlv1.Fingerprint{
+		ParameterDigest: combineDigests(replies, getParameters), DerivedDigest: combineDigests(replies, func(reply rankReply) string { return reply.Derived }),
+		Logprobs: logprobs, DecodeLogprobCount: fingerprintDecodeCount,
+	}, logprobsError
+}
+
+// computeLogprobs forces every token, so that a rounding error changes only its own logprob.
+// The prompt's first token has no logprob, and the prefill computes that of the first output token.
+func (s *server) computeLogprobs(ctx context.Context, promptLength, decodeCount int) (logprobs []float32, err error) {
+	prompt := make([]int, promptLength)
+	for index := range prompt {
+		prompt[index] = (promptLength + index*37) % fingerprintTokenLimit
+	}
+	body, err := json.Marshal(map[string]any{
+		"model": s.model.Name, "prompt": prompt, "echo": true, "logprobs": 0, "cache_salt": rand.Text(), "temperature": 0,
+		"max_tokens": 1 + decodeCount, "ignore_eos": true, "allowed_token_ids": []int{fingerprintTokenLimit - 1},
+	})
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.postJSON(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), body)
+	if err != nil {
+		return nil, err
+	}
+	for _, value := range gjson.Get(response, "choices.0.logprobs.token_logprobs").Array() {
+		if value.Type == gjson.Number {
+			logprobs = append(logprobs, float32(value.Num))
+		}
+	}
+	if expected := promptLength + decodeCount; len(logprobs) != expected {
+		return nil, fmt.Errorf("the engine returned %d logprobs, expected %d", len(logprobs), expected)
+	}
+	return logprobs, nil
+}

@@ -1,0 +1,42 @@
+package openai
+
+import (
+	"context"
+
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
+)
+
+var _ engine.ReferenceStarter = (*Engine)(nil)
+
+// reference is a vLLM that the plugin has started with random weights. No client's request reaches it.
+type reference struct {
+	*server
+	failed      chan error
+	stopMonitor context.CancelFunc
+}
+
+// StartReference implements engine.ReferenceStarter.
+func (e *Engine) StartReference(ctx context.Context, template *store.Version) (engine.Reference, error) {
+	server, _, err := e.startVerifiedServer(ctx, template, startOptions{isRandom: true, environment: []string{vllmplugin.ReferenceVariable}})
+	if err != nil {
+		return nil, err
+	}
+	server.process.output.beginRedaction() // Errors of the start would hide the cause of a later failure.
+	monitorCtx, stopMonitor := context.WithCancel(context.Background())
+	// The template's files may be deleted while the reference runs.
+	return &reference{server, server.monitorFailure(monitorCtx, func() error { return nil }), stopMonitor}, nil
+}
+
+func (r *reference) LoadVersion(ctx context.Context, weights *store.Version) error {
+	_, err := r.loadInPlace(ctx, weights, "gulmora_rebuild")
+	return err
+}
+
+func (r *reference) Failed() <-chan error { return r.failed }
+
+func (r *reference) Close() {
+	r.stopMonitor()
+	r.server.Close()
+}
