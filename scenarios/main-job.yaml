@@ -1,20 +1,19 @@
 # The main job under production conditions, on 12 sites of 5 workers: one resident version at 65%
 # utilization, engines that start in 180 s and swap in 4 s, prefill that keeps an engine 30% busy, no
 # client IDs, heavy BF16 fine-tunes, and origins in two sites. Bytes and bandwidth are scaled down
-# together, so that the raw transfer time is 112 s, as for 140 GB at 10 Gbit/s. It takes about 35 minutes.
-# The deadlines of new releases leave out the engine start that confirms each, so only `serve_unconfirmed_swaps` meets them.
+# together, so that the raw transfer time is 112 s, as for 140 GB at 10 Gbit/s. It takes about 25 minutes.
 format_version: 1
 topology:
   site_count: 12
   workers: 5
   slots: 100
-  routers: 1
+  routers: 3
   origin_sites: [site1, site7]
-  network: {min_round_trip: 80ms, max_round_trip: 250ms, site_bandwidth: 4Mbit}
+  network: {min_round_trip: 80ms, max_round_trip: 250ms, site_bandwidth: 8Mbit}
   settings:
     worker: {engine: {fake: {token_interval: 50ms, load_after_staging: true, prefill_rate: 23600, prefill_concurrency: 1}}}
 model:
-  size: 56MB
+  size: 112MB
   chunk_size: 4MB
   bf16: true
   load_delay: 180s
@@ -38,7 +37,7 @@ timeline:
   - {name: weekly, at: first.end + 15s, rollout: {version: v3}, expect: {deadline: 60s}}
   # Streams last up to 90 s, so the old version has left every engine by then.
   - {name: late-rollback, at: weekly.end + 100s, rollback: {}, expect: {deadline: 7s}}
-  - {name: urgent-fix, at: late-rollback.end + 45s, rollout: {version: v4}, expect: {deadline: 22s}}
+  - {name: urgent-fix, at: late-rollback.end + 45s, rollout: {version: v4}, expect: {deadline: 30s}}
 
   - {name: faulty, at: urgent-fix.end + 15s, rollout: {version: v5}, expect: {excluded_sites: [site8], deadline: 75s}}
   # One worker is 1.7% of the fleet, and it needs 190 s to return.

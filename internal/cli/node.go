@@ -119,6 +119,9 @@ func describeNodeState(node *controlv1.NodeStatus, status *controlv1.Status) str
 	if node.DuplicateAddress != "" {
 		states = append(states, "duplicated")
 	}
+	if node.Reference {
+		states = append(states, "reference")
+	}
 	if node.Ephemeral {
 		states = append(states, "ephemeral")
 	}
@@ -161,9 +164,6 @@ func describeNextLoad(forecast *controlv1.LoadForecast) string {
 	}
 	if forecast.Duration != nil {
 		description += " in " + health.FormatSeconds(forecast.Duration.AsDuration().Seconds())
-	}
-	if forecast.UnconfirmedScope != nil {
-		description += " (unconfirmed)"
 	}
 	if reason := cmp.Or(forecast.RestartReason, forecast.HostMemoryProblem); reason != "" {
 		description += fmt.Sprintf(" %q", reason)

@@ -7,7 +7,7 @@ topology:
   sites: [{name: site1, workers: 3}, {name: site2, workers: 4}, {name: site3, workers: 3}, {name: site4, workers: 4}, {name: site5, workers: 6}]
   network: {min_round_trip: 80ms, max_round_trip: 250ms}
   settings:
-    worker: {engine: {serve_unconfirmed_swaps: true, fake: {token_interval: 50ms, load_after_staging: true, prefill_rate: 5200, prefill_concurrency: 1}}}
+    worker: {engine: {fake: {token_interval: 50ms, load_after_staging: true, prefill_rate: 5200, prefill_concurrency: 1}}}
 model: {size: 2MB, chunk_size: 1MB, load_delay: 20s, resident_version_limit: 1}
 traffic:
   rate: 27
@@ -22,11 +22,9 @@ windows: [{name: other-sites, max_failed: 0}]
 cooldown: 25s
 matrix:
   - - {name: one-step, model: {swap_delay: 4s}}
-    - {name: confirmed, model: {swap_delay: 4s}, topology: {settings: {worker: {engine: {serve_unconfirmed_swaps: false}}}}}
     - {name: waves, traffic: {client_ids: {fraction: 1}}}
     - name: confirmed-waves
       model: {swap_delay: 4s}
-      topology: {settings: {worker: {engine: {serve_unconfirmed_swaps: false}}}}
       traffic: {client_ids: {fraction: 1}}
       timeline: [{name: upgrade, rollout: {max_delay: 0s}}]
   - - {name: leader, timeline: [{name: fault, targets: [leader], fault: {kind: silent_crash}}]}

@@ -6,7 +6,7 @@ topology:
   slots: 32
   network: {min_round_trip: 80ms, max_round_trip: 250ms}
   settings:
-    worker: {engine: {serve_unconfirmed_swaps: true, fake: {token_interval: 50ms, load_after_staging: true, prefill_concurrency: 1}}}
+    worker: {engine: {fake: {token_interval: 50ms, load_after_staging: true, prefill_concurrency: 1}}}
 model: {size: 2MB, chunk_size: 1MB, load_delay: 20s, swap_delay: 4s, resident_version_limit: 1}
 traffic: {probes: 2, drain_timeout: 25s}
 timeline:

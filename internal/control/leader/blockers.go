@@ -151,7 +151,7 @@ func (a assessment) diagnoseWorkers(site state.Site) (descriptions, remedies []s
 	reports := indexReports(a.listSiteWorkers(site, a.now))
 	target := controlapi.GetIncomingVersion(a.state.GetDesiredState())
 	for _, member := range a.getRegistry().GetMembers() {
-		if member.GetSite() != site.Name || member.GetRole() != string(core.RoleWorker) {
+		if member.GetSite() != site.Name || member.GetRole() != string(core.RoleWorker) || member.GetReference() {
 			continue
 		}
 		if problem, remedy := diagnoseWorker(member, reports[member.GetName()], target); problem != "" {

@@ -35,8 +35,6 @@ type Config struct {
 	MaxDelay time.Duration `yaml:"max_delay"`
 	// CapacityGrowthTimeout is how long a first wave that fits the fleet waits for one more worker to load.
 	CapacityGrowthTimeout time.Duration `yaml:"capacity_growth_timeout"`
-	// SwapAuditDelay is the time after a rollout at which one worker restarts to audit its swaps.
-	SwapAuditDelay time.Duration `yaml:"swap_audit_delay"`
 	// Canary and Bake apply to rollouts that do not set them.
 	Canary units.Share   `yaml:"canary"`
 	Bake   time.Duration `yaml:"bake"`
@@ -51,7 +49,6 @@ func DefaultConfig() Config {
 		EarlyReleaseTimeout:   time.Second,
 		StallTimeout:          15 * time.Second,
 		RolloutDeadline:       2 * time.Hour,
-		SwapAuditDelay:        2 * time.Minute,
 		CapacitySlack:         0.15,
 		MaxDelay:              3 * time.Second,
 		CapacityGrowthTimeout: 5 * time.Second,
@@ -69,8 +66,6 @@ func (c Config) Validate() error {
 		return fmt.Errorf("capacity_slack %v must be between 0 and %v", c.CapacitySlack, maxCapacitySlack)
 	case c.EarlyReleaseTimeout <= 0:
 		return fmt.Errorf("early_release_timeout %v must be positive", c.EarlyReleaseTimeout)
-	case c.SwapAuditDelay < 0:
-		return fmt.Errorf("swap_audit_delay %v must not be negative", c.SwapAuditDelay)
 	case c.StallTimeout <= 0:
 		return fmt.Errorf("stall_timeout %v must be positive", c.StallTimeout)
 	case c.RolloutDeadline <= 0:

@@ -3,43 +3,55 @@ package leader
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/control/state"
+	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// markUnconfirmedWorkers sets Worker.UnconfirmedScope, and corrects the forecasts that predate a confirmation.
+// markUnconfirmedWorkers sets Worker.UnconfirmedScope and Worker.IsConfirmationImminent, and corrects the forecasts by the reference table.
 func (a assessment) markUnconfirmedWorkers(fleet *measuredFleet) {
-	// No verdict would end the wait.
-	if a.state.RequireRouterVersion(core.ClusterVersion4, "a swap check") != nil {
-		return
-	}
-	digest := fleet.versions[planner.Incoming].GetDigest()
-	for index := range fleet.Workers {
-		worker, forecast := &fleet.Workers[index], &fleet.loadForecasts[index]
-		var scope *controlv1.SwapScope
-		if engine := fleet.incomingReports[index].GetEngine(); engine.GetIsConfirming() {
-			scope = engine.GetScope()
-		} else if worker.States[planner.Incoming] == planner.StateVerified {
-			scope = forecast.unconfirmedScope
+	desired, digest := a.state.GetDesiredState(), fleet.versions[planner.Incoming].GetDigest()
+	for _, record := range desired.GetReferenceTable() {
+		version, scope := controlapi.FindVersionRecord(record, digest), record.GetScope()
+		confirmation := a.swapJob.GetConfirmation(desired, scope, digest)
+		// A rollback's first wave follows its first swapped engine at once, without another log entry.
+		if state.IsRollback(a.rollout) && len(version.GetAccepted()) > 0 && confirmation == swapcheck.ConfirmationImminent && record.GetSwapDuration() != nil {
+			confirmation = swapcheck.ConfirmationComplete
 		}
-		if scope == nil {
-			continue
-		}
-		switch verdict := controlapi.FindSwapVerdict(a.state.GetDesiredState(), scope); {
-		case controlapi.NeedsSwapConfirmation(verdict, digest):
-			worker.UnconfirmedScope = string(scope.GetProfile()) + scope.GetPlatform()
-		case controlapi.PermitsSwaps(verdict) && forecast.unconfirmedScope != nil && forecast.incoming != 0:
-			forecast.incoming = cmp.Or(forecast.sameProfile, verdict.GetSwapDuration().AsDuration(), forecast.incoming)
+		for index := range fleet.Workers {
+			worker, forecast := &fleet.Workers[index], &fleet.loadForecasts[index]
+			isStarting := slices.ContainsFunc(version.GetFreshStarts(), func(start *controlv1.FreshStart) bool { return start.GetWorker() == fleet.workerNames[index] })
+			isSwapping := worker.States[planner.Incoming] == planner.StateVerified && controlapi.IsSameScope(forecast.swap.GetScope(), scope)
+			switch startDuration := cmp.Or(forecast.swap.GetStartDuration().AsDuration(), unknownLoadDuration); {
+			case !isStarting && !isSwapping:
+				continue
+			case isSwapping && controlapi.GetSwapRefusal(desired, scope, digest) != "":
+				forecast.incoming = startDuration // The report predates the ban.
+				continue
+			case isSwapping && confirmation == swapcheck.ConfirmationByStart:
+				forecast.incoming = cmp.Or(forecast.swap.GetDuration(), record.GetSwapDuration()).AsDuration() + startDuration
+			case isSwapping && forecast.swap.GetDuration() == nil:
+				forecast.incoming = cmp.Or(record.GetSwapDuration().AsDuration(), startDuration)
+			}
+			if confirmation != swapcheck.ConfirmationComplete {
+				worker.UnconfirmedScope = string(scope.GetProfile()) + scope.GetPlatform()
+				worker.IsConfirmationImminent = confirmation == swapcheck.ConfirmationImminent && record.GetSwapDuration() != nil
+			}
 		}
 	}
 }
 
 // describeConfirmation requires Plan.AwaitsConfirmation.
 func (a assessment) describeConfirmation() string {
-	return fmt.Sprintf("waiting for a fresh start of %s to confirm its swap", a.rollout.GetVersion())
+	if len(swapcheck.ListConfirmingWorkers(a.state.GetDesiredState())) > 0 {
+		return fmt.Sprintf("waiting for a fresh start of %s to confirm its swap", a.rollout.GetVersion())
+	}
+	return fmt.Sprintf("waiting for a swap to %s to equal an independent load", a.rollout.GetVersion())
 }
 
 // newConfirmationBlocker requires Plan.AwaitsConfirmation.

@@ -45,7 +45,7 @@ func (a assessment) measureFleet() *measuredFleet {
 		fleet.lacksReport = fleet.lacksReport || !a.hasFreshWorkers(a.getSiteView(site.Site, a.now), a.now)
 		firstIndex := len(fleet.Workers)
 		for _, worker := range workers {
-			if !controlapi.IsDrained(desired.GetRegistry(), worker.member) && !worker.member.GetJoining() {
+			if !controlapi.IsDrained(desired.GetRegistry(), worker.member) && !worker.member.GetJoining() && !worker.member.GetReference() {
 				fleet.addWorker(worker, desired)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -49,6 +50,8 @@ type leader struct {
 
 	identities  identityTracker
 	nextRaiseAt clock.Instant
+
+	swapJob swapcheck.Job
 
 	demand                                   fleetDemand
 	plan                                     *capacityPlan

@@ -20,8 +20,8 @@ type loadForecast struct {
 	sameProfile time.Duration
 	// otherVersion is the forecast for another version or, from a worker of cluster version 3, a measured reload, which includes a drain.
 	otherVersion time.Duration
-	// unconfirmedScope is that of the forecast for the incoming version or, without one, for the next release. It may be nil.
-	unconfirmedScope *controlv1.SwapScope
+	// swap is the forecast for the incoming version or, without one, for the next release. It is nil unless that is a swap.
+	swap *controlv1.LoadForecast
 	// next is the report's forecast for the incoming version or, if the worker has that loaded, for another one. It may be nil.
 	next *controlv1.LoadForecast
 }
@@ -33,15 +33,16 @@ func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount
 		reload = cmp.Or(reload, version.GetReloadDuration().AsDuration())
 	}
 	next := cmp.Or(versions[planner.Incoming].GetLoadForecast(), versions[planner.Outgoing].GetLoadForecast())
-	if next == nil || next.GetUnconfirmedScope() != nil {
-		next = report.GetNextLoad() // Its duration omits the start that confirms a swap.
+	swap := cmp.Or(versions[planner.Incoming].GetLoadForecast(), report.GetNextLoad())
+	if !swap.GetSwaps() {
+		swap = nil
 	}
 	return loadForecast{
-		incoming:         versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
-		sameProfile:      report.GetNextLoad().GetDuration().AsDuration(),
-		otherVersion:     cmp.Or(forecast, reload),
-		unconfirmedScope: cmp.Or(versions[planner.Incoming].GetLoadForecast(), report.GetNextLoad()).GetUnconfirmedScope(),
-		next:             next,
+		incoming:     versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
+		sameProfile:  report.GetNextLoad().GetDuration().AsDuration(),
+		otherVersion: cmp.Or(forecast, reload),
+		swap:         swap,
+		next:         cmp.Or(next, report.GetNextLoad()),
 	}
 }
 

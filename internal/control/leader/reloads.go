@@ -26,7 +26,7 @@ type reloadTracker struct {
 
 type reloadPhase struct {
 	isDraining bool
-	// isUnconfirmed means that the load includes a start, whose error says nothing about later swaps.
+	// isUnconfirmed means that the load includes a wait for its confirmation, which says nothing about later swaps.
 	isUnconfirmed bool
 	// isPartial means that the phase began before startedAt, under an earlier leader.
 	isPartial bool
@@ -47,7 +47,8 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 		}
 		switch {
 		case worker.IsLoading() && worker.States[planner.Incoming] == planner.StateVerified:
-			if isUnconfirmed := worker.UnconfirmedScope != ""; !wasReloading || phase.isDraining != worker.IsDraining() || phase.isUnconfirmed != isUnconfirmed {
+			isUnconfirmed := worker.UnconfirmedScope != "" && (!worker.IsConfirmationImminent || fleet.incomingReports[index].GetLoadId() != 0)
+			if !wasReloading || phase.isDraining != worker.IsDraining() || phase.isUnconfirmed != isUnconfirmed {
 				phase = reloadPhase{worker.IsDraining(), isUnconfirmed, t.isInherited && !t.observedWorkers[name], now, worker.LoadDuration}
 			}
 			phases[name], worker.PhaseDuration = phase, now.Sub(phase.startedAt)+reportDelay

@@ -59,6 +59,8 @@ func (o *siteObservation) getWorkerState(worker *controlv1.WorkerReport) (_ cont
 	}
 	hasEjected := func(view *routerView) bool { return slices.Contains(view.report.GetEjectedWorkers(), worker.GetName()) }
 	switch {
+	case worker.GetReference().GetScope() != nil:
+		return controlv1.NodeState_NODE_STATE_RUNNING, ""
 	case !isReady && hasFailed:
 		return controlv1.NodeState_NODE_STATE_FAILED, reason
 	case !isReady:
@@ -132,7 +134,7 @@ func (o *siteObservation) setWorkerFigures(status *controlv1.SiteStatus, desired
 		}
 		workerState, _ := o.getWorkerState(worker.report)
 		isHealthy := workerState == controlv1.NodeState_NODE_STATE_RUNNING || workerState == controlv1.NodeState_NODE_STATE_EJECTED
-		if isHealthy && !worker.member.GetDrained() && desired.GetCurrent() != nil {
+		if isHealthy && !worker.member.GetDrained() && !worker.member.GetReference() && desired.GetCurrent() != nil {
 			servingSlots += worker.member.GetSlots()
 		}
 	}
@@ -154,6 +156,7 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 			Address:   member.GetAddress(),
 			Slots:     member.GetSlots(),
 			Drained:   member.GetDrained(),
+			Reference: member.GetReference(),
 			NextLoad:  l.findNextLoad(report),
 			Versions:  report.GetVersions(),
 			DiskError: report.GetDiskError(),

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -16,46 +17,72 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// proposeSwapUpdate needs routers that pass every verdict on to their workers.
+// proposeSwapUpdate needs routers that pass the reference table on to their workers, and omit reference workers from the gate.
 func (s step) proposeSwapUpdate() {
-	if s.awaitsFirstReports(s.now) && s.state.GetDesiredState().GetEpoch() != 0 || isPending(s.leader, (*controlv1.Entry).GetUpdateSwaps) {
+	if s.awaitsFirstReports(s.now) && s.state.GetDesiredState().GetEpoch() != 0 || isPending(s.leader, (*controlv1.Entry).GetUpdateReferences) {
 		return
 	}
-	update := swapcheck.ComputeUpdate(s.measureSwapFleet(s.now))
-	if update == nil || s.state.RequireRouterVersion(core.ClusterVersion4, "a swap check") != nil {
+	update := s.swapJob.ComputeUpdate(s.measureSwapFleet(s.now), s.now)
+	if update == nil || s.state.RequireRouterVersion(core.ClusterVersion6, "the reference table") != nil {
 		return
 	}
-	if verdict := update.GetVerdict(); verdict != nil {
-		s.options.Logger.Info("swap verdict proposed", "result", controlapi.FormatEnum(verdict.GetResult()), "reason", verdict.GetReason(), "platform", verdict.GetScope().GetPlatform())
-	} else if check := update.GetCheck(); check != nil {
-		s.options.Logger.Info("swap check proposed", "worker", check.GetWorker(), "audit", check.GetIsAudit(), "confirmation", check.GetIsConfirmation())
+	s.logReferenceUpdate(update)
+	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_UpdateReferences{UpdateReferences: update}}})
+}
+
+func (s step) logReferenceUpdate(update *controlv1.UpdateReferences) {
+	desired := s.state.GetDesiredState()
+	for _, name := range slices.Sorted(maps.Keys(update.GetRoles())) {
+		s.options.Logger.Info("reference role proposed", "worker", name, "is_reference", update.GetRoles()[name])
 	}
-	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_UpdateSwaps{UpdateSwaps: update}}})
+	for _, record := range update.GetRecords() {
+		logger, stored := s.options.Logger.With("platform", record.GetScope().GetPlatform()), controlapi.FindScopeRecord(desired, record.GetScope())
+		if record.GetBanReason() != stored.GetBanReason() {
+			logger.Error("swap ban proposed", "reason", record.GetBanReason())
+		}
+		for _, failure := range record.GetReferenceFailures()[len(stored.GetReferenceFailures()):] {
+			logger.Warn("reference engine failed", "worker", failure.GetWorker(), "reason", failure.GetReason())
+		}
+		for _, version := range record.GetVersions() {
+			if !proto.Equal(version, controlapi.FindVersionRecord(stored, version.GetDigest())) {
+				logger.Info("reference proposed", "digest", fmt.Sprintf("%.6x", version.GetDigest()), "is_agreed", version.GetIsAgreed(),
+					"witnesses", formatWitnesses(version), "fresh_start_count", len(version.GetFreshStarts()), "ban_reason", version.GetBanReason())
+			}
+		}
+	}
+}
+
+func formatWitnesses(version *controlv1.VersionRecord) string {
+	var witnesses []string
+	for _, consensus := range version.GetAccepted() {
+		for _, witness := range consensus.GetWitnesses() {
+			witnesses = append(witnesses, witness.GetWorker()+":"+controlapi.FormatEnum(witness.GetKind()))
+		}
+	}
+	return strings.Join(witnesses, " ")
 }
 
 func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 	desired := l.state.GetDesiredState()
 	fleet := swapcheck.Fleet{Desired: desired, IsRollingOut: l.state.GetIncomingRollout() != nil || len(desired.GetAssignments()) > 0}
-	fleet.IsAuditDue = !fleet.IsRollingOut && now.Sub(l.activationAppendedAt) >= l.config.SwapAuditDelay
 	var occupiedSlots float64
 	for _, site := range l.state.ListSites() {
 		occupiedSlots += float64(l.getSiteView(site, now).report.GetActiveStreams())
-		workers := l.listSiteWorkers(site, now)
 		// A drained router still reports its site's workers, but sends them no requests.
 		isReachable := slices.ContainsFunc(site.Routers, func(router string) bool {
 			return !controlapi.FindMember(desired.GetRegistry(), router).GetDrained() && l.findRunningView(router, now) != nil
 		})
-		for _, reported := range workers {
-			worker := swapcheck.Worker{Report: reported.report, SiteWorkerCount: len(workers)}
+		for _, reported := range l.listSiteWorkers(site, now) {
+			worker := swapcheck.Worker{Member: reported.member, Report: reported.report}
 			if isReachable && !controlapi.IsDrained(desired.GetRegistry(), reported.member) {
 				worker.Slots = float64(reported.member.GetSlots())
-			}
-			if controlapi.IsReady(reported.newest) {
-				fleet.ReadySlots += worker.Slots
 			}
 			fleet.Workers = append(fleet.Workers, worker)
 		}
 	}
+	slices.SortFunc(fleet.Workers, func(first, second swapcheck.Worker) int {
+		return cmp.Compare(first.Member.GetName(), second.Member.GetName())
+	})
 	fleet.StreamCount, fleet.SlackShare = max(l.demand.SumDemand(core.GetAllCohorts()).GetStreamCount(), occupiedSlots), l.config.CapacitySlack
 	return fleet
 }
@@ -68,20 +95,26 @@ func (l *leader) findNextLoad(worker *controlv1.WorkerReport) *controlv1.LoadFor
 	return controlapi.FindWorkerVersion(worker, controlapi.GetIncomingVersion(l.state.GetDesiredState()).GetDigest()).GetLoadForecast()
 }
 
-// describeSwaps returns nil if no worker has a forecast or a check.
+// describeSwaps returns nil if no worker has a forecast or a part in a confirmation.
 func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 	fleet := l.measureSwapFleet(now)
 	status := &controlv1.SwapStatus{
-		Version: l.state.GetIncomingRollout().GetVersion(), ConfirmingWorkers: swapcheck.ListConfirmingWorkers(fleet),
-		AwaitsAudit: swapcheck.AwaitsAudit(fleet), Mismatch: swapcheck.FindMismatch(fleet),
+		Version: l.state.GetIncomingRollout().GetVersion(), ConfirmingWorkers: swapcheck.ListConfirmingWorkers(fleet.Desired), Mismatch: swapcheck.FindBan(fleet),
+		ReferenceWorkers: swapcheck.ListReferenceWorkers(fleet.Desired), IsPreparingReferences: l.swapJob.IsPreparingReferences(fleet),
 	}
-	if check := fleet.Desired.GetSwapCheck(); !check.GetIsConfirmation() {
-		status.CheckingWorker = check.GetWorker()
+	var digest []byte
+	if status.GetVersion() != "" {
+		digest = controlapi.GetIncomingVersion(fleet.Desired).GetDigest()
 	}
 	reasonCounts, problemCounts := map[string]int{}, map[string]int{}
 	for _, worker := range fleet.Workers {
 		forecast := l.findNextLoad(worker.Report)
-		status.AwaitsConfirmation = status.GetAwaitsConfirmation() || forecast.GetUnconfirmedScope() != nil
+		if worker.Member.GetReference() {
+			continue
+		}
+		if forecast.GetScope() != nil && l.swapJob.GetConfirmation(fleet.Desired, forecast.GetScope(), digest) == swapcheck.ConfirmationByStart {
+			status.AwaitsConfirmation = true
+		}
 		switch {
 		case forecast == nil:
 		case !forecast.GetSwaps():
@@ -95,7 +128,8 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 			status.SwapWorkerCount++
 		}
 	}
-	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetCheckingWorker()+status.GetMismatch() == "" && len(status.GetConfirmingWorkers()) == 0 {
+	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetMismatch() == "" && !status.GetIsPreparingReferences() &&
+		len(status.GetConfirmingWorkers())+len(status.GetReferenceWorkers()) == 0 {
 		return nil
 	}
 	status.RestartReason, status.HostMemoryProblem = findMostCommon(reasonCounts), findMostCommon(problemCounts)
@@ -120,10 +154,10 @@ func formatSwapStatus(status *controlv1.SwapStatus) string {
 	if count := status.GetRestartWorkerCount(); count > 0 {
 		clauses = append(clauses, fmt.Sprintf("%s will start an engine (%s)", countWorkers(count), status.GetRestartReason()))
 	}
-	if worker := status.GetCheckingWorker(); worker != "" {
-		clauses = append(clauses, worker+" is checking a swap against a fresh start")
-	} else if status.GetAwaitsAudit() {
-		clauses = append(clauses, "the latest swap awaits its audit")
+	if names := status.GetReferenceWorkers(); len(names) > 0 && status.GetIsPreparingReferences() {
+		clauses = append(clauses, "a reference engine is starting on "+joinFirst(names, ", "))
+	} else if len(names) > 0 {
+		clauses = append(clauses, "a reference engine on "+joinFirst(names, ", ")+" confirms the swap")
 	}
 	if len(clauses) == 0 {
 		return ""

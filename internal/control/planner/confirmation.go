@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// confirmationGracePeriod covers a release's checks, which no forecast includes.
-const confirmationGracePeriod = 30 * time.Second
+const (
+	// confirmationGracePeriod covers a release's checks, which no forecast includes.
+	confirmationGracePeriod = 30 * time.Second
+	// confirmerCount workers of a scope confirm Incoming at once, so that the loss of one costs no time.
+	confirmerCount = 2
+)
 
 func matchUnconfirmed(worker *Worker) bool { return worker.UnconfirmedScope != "" }
 
@@ -20,22 +24,31 @@ func (w *Worker) IsConfirming() bool {
 	return matchUnconfirmed(w) && w.isPlanned(Incoming) && (!w.IsSingleResident || w.PhaseDuration <= timeLimit)
 }
 
-// planConfirmation edits plan so that only one worker of each unconfirmed scope reloads, and no wave commits, until the others
-// can swap. If it returns false, the ordinary plan applies, in which every worker of such a scope restarts.
+// planConfirmation edits plan so that no wave commits before a swap to Incoming is confirmed. The first workers of each scope that have its
+// files swap at once, and the rest of the first round follows at the gate if their wait is brief. If it returns false, the ordinary plan applies.
 func (a allocator) planConfirmation(plan *Plan) (isFinal bool) {
 	if !a.needsConfirmation(plan.StallReason) {
 		return false
 	}
-	if !a.IsBlocked || a.ShouldWithdraw || a.IsHeld {
-		a.assignConfirmingWorkers()
+	a.assignConfirmingWorkers()
+	isImminent := a.sumSlots(func(worker *Worker) bool { return matchUnconfirmed(worker) && !worker.IsConfirmationImminent }) == 0
+	if isImminent && !a.IsBlocked && !a.IsHeld && plan.StallReason == StallNone {
+		a.margin = a.newPreferredMargin()
+		a.growIncoming(a.getPreloadSlotLimit())
 	}
-	if confirming := a.listWorkers((*Worker).IsConfirming); len(confirming) > 0 && len(a.Workers) > 1 {
+	confirming := a.listWorkers(func(worker *Worker) bool {
+		return worker.IsConfirming() || isImminent && matchUnconfirmed(worker) && worker.IsLoading()
+	})
+	if len(confirming) > 0 && len(a.Workers) > 1 {
 		*plan = Plan{Workers: a.Workers, AwaitsConfirmation: true, RoundCount: 1}
 		for _, worker := range confirming {
 			plan.TimeLeft = max(plan.TimeLeft, toDuration(worker.estimateLoadTimeLeft()))
 		}
 		a.revokeDrains()
-		a.restoreOutgoing(matchFailedLoad)
+		// A worker that waits for its verdict swaps back if the load has grown. One that restarts would lose its start.
+		a.restoreOutgoing(func(worker *Worker) bool {
+			return matchFailedLoad(worker) || worker.IsSingleResident && len(confirming) > confirmerCount && worker.IsConfirmationImminent
+		})
 		return true
 	}
 	if plan.StallReason != StallLoad {
@@ -61,14 +74,14 @@ func (a allocator) planConfirmation(plan *Plan) (isFinal bool) {
 }
 
 func (a allocator) needsConfirmation(stallReason StallReason) bool {
-	if !a.isFirstWave() || a.remaining.IsEmpty() || stallReason == StallFailure || a.sumSlots(matchRetry) > 0 || a.sumSlots(matchUnconfirmed) == 0 {
+	if !a.isFirstWave() || stallReason == StallFailure || a.sumSlots(matchRetry) > 0 || a.sumSlots(matchUnconfirmed) == 0 {
 		return false
 	}
 	// A rollback does not keep clients from the workers that never left its version.
 	return !a.IsRollback || stallReason != StallNone || a.sumSlots(func(worker *Worker) bool { return worker.isReady(Incoming) && !matchUnconfirmed(worker) }) == 0
 }
 
-// assignConfirmingWorkers gives Incoming one worker of each unconfirmed scope that has none, if Outgoing can spare it.
+// assignConfirmingWorkers gives Incoming up to confirmerCount workers of each unconfirmed scope. Only the first may reduce the margin of Outgoing.
 func (a allocator) assignConfirmingWorkers() {
 	var scopes []string
 	for _, worker := range a.listWorkers(matchUnconfirmed) {
@@ -77,8 +90,15 @@ func (a allocator) assignConfirmingWorkers() {
 	slices.Sort(scopes)
 	for _, scope := range slices.Compact(scopes) {
 		isMember := func(worker *Worker) bool { return worker.UnconfirmedScope == scope }
-		if !slices.ContainsFunc(a.listWorkers(isMember), (*Worker).IsConfirming) {
+		countConfirming := func() int {
+			return len(a.listWorkers(func(worker *Worker) bool { return isMember(worker) && worker.IsConfirming() }))
+		}
+		if countConfirming() == 0 {
 			a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, a.getConfirmationKeptSlots(), isMember)
+		}
+		if countConfirming() < confirmerCount {
+			keptSlots := max(a.getKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams))
+			a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, keptSlots, isMember)
 		}
 	}
 }

@@ -3,8 +3,20 @@
 // keeps no state: after a failover, a fault or an operator's command, the next
 // plan starts from what is loaded then.
 //
-// Every decision comes from one queueing model, the projection, which predicts the
-// longest wait of a request after a wave. A plan has four steps:
+// A plan has two phases. The first proves that Incoming loads, and the second moves the clients.
+//
+// # Prove
+//
+// No first wave commits before all of these hold:
+//
+//   - In each scope whose engines swap, a swap has equaled an independent load. Two workers swap as soon as they have the
+//     files. The rest of the first round joins them at the gate, unless they must wait for a fresh start.
+//   - After a failure, a retry has succeeded.
+//   - A worker of each site has loaded Incoming. If Outgoing cannot spare that many, the sites take turns. A cold site is exempt.
+//
+// # Move
+//
+// One queueing model, the projection, predicts the longest wait of a request after a wave:
 //
 //  1. The forecast projects all remaining waves with the preferred margin. If that
 //     delays requests by more than Policy.MaxDelay, it does so with the fallback margin.
@@ -20,10 +32,6 @@
 //
 // A forced step replaces a forecast that does not fit, or that protects the requests of a version that hangs: some
 // workers reload although Outgoing needs them, and one wave follows. No wave commits before a worker has loaded Incoming.
-//
-// The first wave also waits until a worker of each site has loaded Incoming. If Outgoing cannot spare that many, the sites take turns.
-//
-// While engines may not swap to Incoming before a fresh start has confirmed it, only the worker for that start reloads.
 //
 // # Margins and cohorts
 //

@@ -83,9 +83,10 @@ type Worker struct {
 	LacksFiles bool
 	// IsRetry means that the worker should show whether a failure of Incoming persists: its own, for which States has Incoming as verified, or one in its site.
 	IsRetry bool
-	// UnconfirmedScope, unless empty, identifies the workers that can swap to Incoming once a fresh
-	// start on one of them has confirmed it. Until then, LoadDuration includes that start.
+	// UnconfirmedScope, unless empty, identifies the workers that swap to Incoming, none of which has equaled an independent load of it yet.
 	UnconfirmedScope string
+	// IsConfirmationImminent means that such a load needs no fresh start. Otherwise the LoadDuration of an unconfirmed worker includes one.
+	IsConfirmationImminent bool
 	// UnmovableStreamCount is the number of its streams that cannot migrate.
 	UnmovableStreamCount float64
 	// LoadDuration is the expected time from the end of a drain until the worker is ready for Incoming.

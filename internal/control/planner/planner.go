@@ -103,73 +103,27 @@ type planner struct {
 	margin          margin
 }
 
+// nextStep is how the remaining cohorts would move.
+type nextStep struct {
+	forecast forecast
+	// forced is valid only with isForced.
+	forced   forcedStep
+	isForced bool
+}
+
 // ComputePlan does not modify fleet.
 func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	p := newPlanner(fleet, policy)
-	forecast, stallReason := p.chooseMargin()
-	forced, isForced := p.chooseForcedStep(stallReason)
-	if isForced {
-		forecast.roundCount, forecast.seconds, stallReason = 1, p.reloadTime, StallNone
+	step, stallReason := p.chooseStep()
+	plan := Plan{
+		Workers: p.Workers, StallReason: stallReason,
+		RoundCount: step.forecast.roundCount, TimeLeft: toDuration(step.forecast.seconds), Delay: toDuration(step.forecast.delay),
 	}
 	allocator := allocator{p}
 	allocator.packRetiredVersion()
 	allocator.keepReserve(Retired)
-	plan := Plan{
-		Workers: p.Workers, StallReason: stallReason,
-		RoundCount: forecast.roundCount, TimeLeft: toDuration(forecast.seconds), Delay: toDuration(forecast.delay),
-	}
-	if stallReason != StallFailure {
-		p.markSiteTrials()
-	}
-	allocator.assignRetries(forecast.needsEarlyRelease || isForced)
-	if isFinal := allocator.planConfirmation(&plan); isFinal {
-		return plan
-	}
-	switch {
-	case !p.remaining.IsEmpty() && p.sumSlots(matchRetry) > 0 && (p.sumSlots(matchReady(Incoming)) == 0 || len(p.listUnprovenSites()) > 0):
-		// No other worker reloads, and no wave commits, before a retry has succeeded.
-		if stallReason != StallNone {
-			allocator.restoreOutgoing(matchSingleResident)
-		}
-	case p.IsHeld && stallReason == StallFailure && p.isFirstWave():
-		allocator.withdrawPreload()
-		allocator.restoreOutgoing(matchSingleResident)
-	case p.IsHeld:
-		allocator.growIncoming(p.getHoldSlotLimit())
-		allocator.restoreOutgoing(matchSingleResident)
-	case p.remaining.IsEmpty():
-		allocator.growIncoming(math.Inf(1))
-		allocator.keepReserve(Outgoing)
-	case p.IsBlocked || stallReason != StallNone:
-		shouldWithdraw := p.ShouldWithdraw && p.sumSlots(matchRetry) == 0
-		if !p.isFirstWave() {
-			p.margin = p.newMinimalMargin(routineDelay)
-			allocator.growIncoming(p.getNeededSlots(Incoming))
-			plan.Wave = p.selectPartialWave(0)
-		} else if shouldWithdraw || !p.IsBlocked {
-			allocator.assignPreviewWorker()
-			if shouldWithdraw {
-				allocator.withdrawPreload()
-			}
-		}
-		if stallReason == StallNone && !shouldWithdraw {
-			// A lost site blocks the gate until its leases expire. A wave then relieves Outgoing sooner than a second reload would.
-			allocator.revokeDrains()
-			allocator.restoreOutgoing(matchFailedLoad)
-		} else {
-			allocator.restoreOutgoing(matchSingleResident)
-		}
-	case allocator.planTrials(&plan, p.isShedding(isForced)):
-	case isForced:
-		allocator.takeForcedSlots(forced)
-		plan.Wave = p.selectForcedWave(forced)
-	default:
-		allocator.growIncoming(p.getPreloadSlotLimit())
-		allocator.revokeDrains()
-		if forecast.needsEarlyRelease && p.isQueueShort() {
-			allocator.releaseEarly(matchVerified)
-		}
-		plan.Wave = p.selectWave(forecast)
+	if isFinal := allocator.prove(&plan, step); !isFinal {
+		allocator.move(&plan, step)
 	}
 	if stallReason != StallFailure && p.hasStandingQueue() {
 		allocator.relieveIncoming(&plan)
@@ -178,6 +132,14 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 		plan.Wave = core.CohortSet{}
 	}
 	return plan
+}
+
+func (p *planner) chooseStep() (step nextStep, stallReason StallReason) {
+	step.forecast, stallReason = p.chooseMargin()
+	if step.forced, step.isForced = p.chooseForcedStep(stallReason); step.isForced {
+		step.forecast.roundCount, step.forecast.seconds, stallReason = 1, p.reloadTime, StallNone
+	}
+	return step, stallReason
 }
 
 func newPlanner(fleet *Fleet, policy Policy) *planner {

@@ -16,11 +16,26 @@ func (p *planner) listUntriedSites() (indexes []int) {
 	}
 	loadedSlots := p.sumSlotsBySite(func(worker *Worker) bool { return worker.States[Incoming] >= StateDraining })
 	for index, slots := range p.sumSlotsBySite(matchSingleResident) {
-		if slots > 0 && loadedSlots[index] == 0 && !p.Sites[index].HasLoadedIncoming {
+		if slots > 0 && loadedSlots[index] == 0 && !p.Sites[index].HasLoadedIncoming && !p.isSiteCold(index) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
+}
+
+// isSiteCold reports whether a site is still starting its engines for Outgoing, as after a power loss, while the fleet only swaps. It has
+// no capacity that a failure of Incoming could cost, so it tries Incoming after the first wave instead of delaying that by a start.
+func (p *planner) isSiteCold(siteIndex int) bool {
+	isStarting := false
+	for index := range p.Workers {
+		if worker := &p.Workers[index]; worker.SiteIndex == siteIndex {
+			if slices.Max(worker.States[:]) >= StateDraining || worker.LoadDuration.Seconds() <= slowReloadRatio*p.reloadTime {
+				return false
+			}
+			isStarting = isStarting || worker.isPlanned(Outgoing) && !worker.HasFailedToLoad()
+		}
+	}
+	return isStarting
 }
 
 // listRequiredTrials returns the untried sites that the first wave must wait for. A rollback does not wait for those that have served Incoming.

@@ -1017,6 +1017,8 @@ type NodeStatus struct {
 	DuplicateAddress string `protobuf:"bytes,93,opt,name=duplicate_address,json=duplicateAddress,proto3" json:"duplicate_address,omitempty"`
 	// How a worker loads the incoming version or, without one, a release of its present profile.
 	NextLoad *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
+	// See Member.
+	Reference bool `protobuf:"varint,111,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Whether a router may hold a lease. Absent for other roles, and during a recovery, whose log can lack a lease.
 	HasLease      *bool `protobuf:"varint,120,opt,name=has_lease,json=hasLease,proto3,oneof" json:"has_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1191,6 +1193,13 @@ func (x *NodeStatus) GetNextLoad() *LoadForecast {
 		return x.NextLoad
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetReference() bool {
+	if x != nil {
+		return x.Reference
+	}
+	return false
 }
 
 func (x *NodeStatus) GetHasLease() bool {
@@ -1470,7 +1479,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xc5\x06\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xe3\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1494,7 +1503,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06joined\x18[ \x01(\bR\x06joined\x12\x1c\n" +
 	"\tephemeral\x18\\ \x01(\bR\tephemeral\x12+\n" +
 	"\x11duplicate_address\x18] \x01(\tR\x10duplicateAddress\x12=\n" +
-	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12 \n" +
+	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12\x1c\n" +
+	"\treference\x18o \x01(\bR\treference\x12 \n" +
 	"\thas_lease\x18x \x01(\bH\x03R\bhasLease\x88\x01\x01B\n" +
 	"\n" +
 	"\b_runningB\x16\n" +

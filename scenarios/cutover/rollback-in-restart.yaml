@@ -1,4 +1,4 @@
-# A rollback begins while one of four workers restarts to audit a swap. It must not wait for that worker.
+# A rollback begins while one of four workers starts its engine. It must not wait for that worker.
 format_version: 1
 topology:
   site_count: 1
@@ -6,8 +6,7 @@ topology:
   slots: 16
   routers: 1
   settings:
-    control: {swap_audit_delay: 5s}
-    worker: {engine: {serve_unconfirmed_swaps: true, fake: {token_interval: 10ms, load_after_staging: true}}}
+    worker: {engine: {fake: {token_interval: 10ms, load_after_staging: true}}}
 model:
   size: 2MB
   chunk_size: 1MB
@@ -18,7 +17,8 @@ model:
 traffic: {rate: 8, probes: 1, drain_timeout: 10s}
 timeline:
   - {name: first, at: 20s, rollout: {version: v2}}
-  # The audit needs a spare worker. The load then rises to 55%, so that the other three have none.
+  - {name: restart, at: first.active + 15s, for: 1s, targets: [site1-worker1], fault: {kind: crash}}
+  # The load rises to 55%, so that the other three have no spare worker.
   - {name: peak, at: first.active + 30s, surge: {factor: 2.1}}
   - {name: undo, at: first.active + 50s, rollback: {}, expect: {deadline: 10s}}
 windows: [{name: all, max_failed: 0}]

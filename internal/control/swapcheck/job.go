@@ -1,0 +1,157 @@
+// Package swapcheck is the job that writes the reference table, which says what the engines of each
+// scope must compute for each version. controlapi.JudgeLoad is the predicate that reads it.
+//
+// Each load of a version is a vote for its fingerprint. Fresh starts and reference engines are independent
+// loads, and a swap counts only beside one of them. If the votes cannot confirm a swapped engine, or if they
+// disagree, the job orders fresh starts. It also selects the workers that run reference engines.
+//
+// The job has no I/O. It remembers only timers, so a new leader continues from the table and the workers' reports.
+// The caller must:
+//
+//  1. Call Job.ComputeUpdate periodically, with the reports of every reachable worker.
+//  2. Propose the result, unless an earlier one is still pending.
+package swapcheck
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	kindStart     = controlv1.LoadKind_LOAD_KIND_START
+	kindReference = controlv1.LoadKind_LOAD_KIND_REFERENCE
+	kindSwap      = controlv1.LoadKind_LOAD_KIND_SWAP
+)
+
+// Fleet is what the leader has measured.
+type Fleet struct {
+	Desired *controlv1.DesiredState
+	// Workers are the running workers, sorted by name.
+	Workers []Worker
+	// StreamCount is the load, and SlackShare the share by which the slots should exceed it.
+	StreamCount, SlackShare float64
+	// IsRollingOut means that a rollout or a rollback is in progress.
+	IsRollingOut bool
+}
+
+// Worker is one machine.
+type Worker struct {
+	Member *controlv1.Member
+	Report *controlv1.WorkerReport
+	// Slots is 0 for a drained worker, and in a site whose running routers are all drained.
+	Slots float64
+}
+
+// Job holds the timers of one leader. The zero value is ready.
+type Job struct {
+	now clock.Instant
+	// references are the running workers with Member.reference, as of now.
+	references []Worker
+	// absences runs for each reference worker without a report, by name.
+	absences timerSet[string]
+	// waits runs for each row for which a swapped engine waits.
+	waits timerSet[rowKey]
+	// overload runs while the load needs the reference workers.
+	overload timerSet[struct{}]
+	// selectableAt is the earliest time at which a worker becomes a reference.
+	selectableAt clock.Instant
+}
+
+// ComputeUpdate returns the next log entry, or nil.
+func (j *Job) ComputeUpdate(fleet Fleet, now clock.Instant) *controlv1.UpdateReferences {
+	j.now = now
+	j.references = slices.DeleteFunc(slices.Clone(fleet.Workers), func(worker Worker) bool { return !worker.Member.GetReference() })
+	update := &controlv1.UpdateReferences{}
+	scopes := fleet.listScopes()
+	for _, scope := range scopes {
+		if record := j.computeRecord(scope); !proto.Equal(record, scope.stored) {
+			update.Records = append(update.Records, record)
+			scope.stored = record
+		}
+	}
+	update.Roles = j.computeRoles(fleet, scopes)
+	j.absences.endRound()
+	j.waits.endRound()
+	j.overload.endRound()
+	if len(update.GetRecords())+len(update.GetRoles()) == 0 {
+		return nil
+	}
+	return update
+}
+
+// computeRecord returns the next record of scope.
+func (j *Job) computeRecord(scope *scopeView) *controlv1.ScopeRecord {
+	record := &controlv1.ScopeRecord{
+		Scope: scope.scope, BanReason: cmp.Or(scope.stored.GetBanReason(), scope.findStoredBan()), SwapDuration: scope.stored.GetSwapDuration(),
+		HasQualifiedReference: scope.stored.GetHasQualifiedReference() || scope.hasQualifyingLoad(), ReferenceFailures: scope.listReferenceFailures(),
+	}
+	for _, digest := range listVersionDigests(scope.fleet.Desired) {
+		votes := scope.countVotes(digest, record.GetHasQualifiedReference())
+		version := votes.newVersionRecord()
+		record.BanReason = cmp.Or(record.GetBanReason(), votes.findScopeBan())
+		version.FreshStarts = j.selectFreshStarts(votes, version)
+		if !proto.Equal(version, &controlv1.VersionRecord{Digest: digest}) {
+			record.Versions = append(record.Versions, version)
+		}
+	}
+	// Another duration alone is not worth a log entry.
+	if record.GetSwapDuration() == nil || !proto.Equal(record, scope.stored) {
+		record.SwapDuration = cmp.Or(scope.getMedianSwapDuration(), record.GetSwapDuration())
+	}
+	return record
+}
+
+// listVersionDigests returns the sorted digests of the versions that workers may hold.
+func listVersionDigests(desired *controlv1.DesiredState) (digests [][]byte) {
+	for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
+		if version != nil {
+			digests = append(digests, version.GetDigest())
+		}
+	}
+	slices.SortFunc(digests, slices.Compare)
+	return slices.CompactFunc(digests, slices.Equal)
+}
+
+func (s *scopeView) getMedianSwapDuration() *durationpb.Duration {
+	var durations []time.Duration
+	for _, load := range s.loads {
+		if load.GetKind() == kindSwap && load.GetError() == "" && load.GetDuration() != nil {
+			durations = append(durations, load.GetDuration().AsDuration())
+		}
+	}
+	if len(durations) == 0 {
+		return nil
+	}
+	slices.Sort(durations)
+	return durationpb.New(durations[len(durations)/2])
+}
+
+// timerSet measures for how long conditions have held in every round.
+type timerSet[Key comparable] struct{ running, renewed map[Key]clock.Instant }
+
+// renew records that the condition of key holds in this round, and returns for how long it has.
+func (t *timerSet[Key]) renew(key Key, now clock.Instant) time.Duration {
+	if t.renewed == nil {
+		t.renewed = map[Key]clock.Instant{}
+	}
+	elapsed := t.getElapsed(key, now)
+	t.renewed[key] = now.Add(-elapsed)
+	return elapsed
+}
+
+// getElapsed returns 0 unless the condition of key held in the last round.
+func (t *timerSet[Key]) getElapsed(key Key, now clock.Instant) time.Duration {
+	if startedAt, isRunning := t.running[key]; isRunning {
+		return now.Sub(startedAt)
+	}
+	return 0
+}
+
+func (t *timerSet[Key]) endRound() { t.running, t.renewed = t.renewed, nil }

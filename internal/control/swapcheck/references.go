@@ -1,0 +1,225 @@
+package swapcheck
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// A scope has one reference engine for each workersPerReference workers, and at most ConfirmerCount.
+	workersPerReference = 10
+	// minSiteWorkerCount workers keep serving in a reference's site.
+	minSiteWorkerCount = 2
+	// deviationCount standard deviations of random arrivals must fit without a worker that becomes a reference.
+	deviationCount = 3
+	// overloadTimeout exceeds the queue of a cutover, which ends long before a returning worker has started.
+	overloadTimeout = 30 * time.Second
+	// reselectionDelay follows a return to service, so that a load near the limit does not restart engines all the time.
+	reselectionDelay = 10 * time.Minute
+	// absenceTimeout is how long a reference worker may be unreachable before another replaces it.
+	absenceTimeout = 5 * time.Minute
+	// After these many failures a scope gets no further reference, before and after one has qualified.
+	maxUnqualifiedFailureCount, maxFailureCount = 2, 8
+)
+
+// hasQualifyingLoad reports whether a reference engine, which began with random weights, has equaled a fresh start.
+func (s *scopeView) hasQualifyingLoad() bool {
+	return slices.ContainsFunc(s.loads, func(load workerLoad) bool {
+		consensus := controlapi.FindConsensus(controlapi.FindVersionRecord(s.stored, load.GetDigest()), load.GetFingerprint())
+		return load.GetKind() == kindReference && controlapi.CountWitnesses(consensus, kindStart) > 0
+	})
+}
+
+func (s *scopeView) listReferenceFailures() []*controlv1.ReferenceFailure {
+	failures := slices.Clone(s.stored.GetReferenceFailures())
+	for _, load := range s.loads {
+		if !load.worker.Member.GetReference() || hasFailed(failures, load.worker) {
+			continue
+		}
+		if reason := s.findReferenceFailure(load); reason != "" {
+			failures = append(failures, &controlv1.ReferenceFailure{Worker: load.worker.getName(), Reason: fmt.Sprintf("%.300s", reason)})
+		}
+	}
+	return failures
+}
+
+func hasFailed(failures []*controlv1.ReferenceFailure, worker *Worker) bool {
+	return slices.ContainsFunc(failures, func(failure *controlv1.ReferenceFailure) bool { return failure.GetWorker() == worker.getName() })
+}
+
+// findReferenceFailure returns why the worker of load is useless as a reference, or "". A target that fails to load may be at fault itself.
+func (s *scopeView) findReferenceFailure(load workerLoad) string {
+	version := controlapi.FindVersionRecord(s.stored, load.GetDigest())
+	switch {
+	case load.GetKind() != kindReference:
+	case load.GetError() != "" && !s.stored.GetHasQualifiedReference() && bytes.Equal(load.GetDigest(), s.fleet.Desired.GetCurrent().GetDigest()):
+		return load.GetError()
+	case load.GetFingerprint() != nil && version.GetIsAgreed() && controlapi.FindConsensus(version, load.GetFingerprint()) == nil:
+		return "it differs from other loads in " + controlapi.DescribeFingerprintDifference(version.GetAccepted()[0].GetFingerprint(), load.GetFingerprint())
+	}
+	return load.worker.Report.GetReference().GetError()
+}
+
+// computeRoles returns the changes of Member.reference. It selects new references only in a round without a dismissal.
+func (j *Job) computeRoles(fleet Fleet, scopes []*scopeView) map[string]bool {
+	roles := map[string]bool{}
+	for _, name := range j.listDismissals(fleet, scopes) {
+		roles[name] = false
+	}
+	if len(roles) == 0 && !fleet.IsRollingOut {
+		for _, worker := range j.selectReferences(fleet, scopes) {
+			roles[worker.getName()] = true
+		}
+	}
+	return roles
+}
+
+func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) {
+	for _, name := range ListReferenceWorkers(fleet.Desired) {
+		isRunning := slices.ContainsFunc(j.references, func(worker Worker) bool { return worker.getName() == name })
+		if !isRunning && j.absences.renew(name, j.now) >= absenceTimeout {
+			names = append(names, name)
+		}
+	}
+	isOverloaded := len(j.references) > 0 && fleet.sumServingSlots() < max((1+fleet.SlackShare)*fleet.StreamCount, 1) &&
+		j.overload.renew(struct{}{}, j.now) >= overloadTimeout
+	for _, worker := range slices.Backward(j.references) {
+		engine := worker.Report.GetReference()
+		isUseless := slices.ContainsFunc(scopes, func(scope *scopeView) bool {
+			return controlapi.IsSameScope(scope.scope, engine.GetScope()) && (scope.stored.GetBanReason() != "" || hasFailed(scope.stored.GetReferenceFailures(), &worker))
+		})
+		switch {
+		case isUseless || engine.GetError() != "":
+			names = append(names, worker.getName())
+		case isOverloaded && worker.Slots > 0:
+			// The next round counts its slots.
+			names, isOverloaded, j.selectableAt = append(names, worker.getName()), false, j.now.Add(reselectionDelay)
+		}
+	}
+	return names
+}
+
+// sumServingSlots returns the slots of the workers that serve, or will once their engines have loaded.
+func (f Fleet) sumServingSlots() (slots float64) {
+	for _, worker := range f.Workers {
+		if !worker.Member.GetReference() {
+			slots += worker.Slots
+		}
+	}
+	return slots
+}
+
+// selectReferences returns the serving workers that should become references. It waits until the scope of every present one is known.
+func (j *Job) selectReferences(fleet Fleet, scopes []*scopeView) (selected []*Worker) {
+	if j.now < j.selectableAt || len(j.references) < len(ListReferenceWorkers(fleet.Desired)) || slices.ContainsFunc(j.references, isStartingReference) {
+		return nil
+	}
+	sites, spareSlots := fleet.measureSites()
+	for _, scope := range scopes {
+		candidates, shortfall := scope.listReferenceCandidates(j.references)
+		for ; shortfall > 0; shortfall-- {
+			candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
+				return worker.Slots >= spareSlots || sites[worker.Member.GetSite()].servingCount <= minSiteWorkerCount || slices.Contains(selected, worker)
+			})
+			if len(candidates) == 0 {
+				break
+			}
+			worker := slices.MinFunc(candidates, sites.compareCandidates)
+			selected, spareSlots = append(selected, worker), spareSlots-worker.Slots
+			sites[worker.Member.GetSite()].servingCount--
+			sites[worker.Member.GetSite()].referenceCount++
+		}
+	}
+	return selected
+}
+
+func isStartingReference(worker Worker) bool { return worker.Report.GetReference().GetScope() == nil }
+
+// listReferenceCandidates returns the workers that could become references of the scope, and how many should.
+func (s *scopeView) listReferenceCandidates(references []Worker) (candidates []*Worker, shortfall int) {
+	failures := s.stored.GetReferenceFailures()
+	if s.stored.GetBanReason() != "" || len(failures) >= maxFailureCount || len(failures) >= maxUnqualifiedFailureCount && !s.stored.GetHasQualifiedReference() {
+		return nil, 0
+	}
+	for _, load := range s.listLoads(s.fleet.Desired.GetCurrent().GetDigest()) {
+		if worker := load.worker; load.isServing() && worker.Slots > 0 && !worker.Member.GetReference() && !hasFailed(failures, worker) {
+			candidates = append(candidates, worker)
+		}
+	}
+	shortfall = min(s.workerCount/workersPerReference, ConfirmerCount)
+	for _, worker := range references {
+		if controlapi.IsSameScope(worker.Report.GetReference().GetScope(), s.scope) {
+			shortfall--
+		}
+	}
+	return candidates, shortfall
+}
+
+type siteLoad struct {
+	servingCount, referenceCount int
+	// originCount is 0 or 1.
+	originCount int
+}
+
+// siteLoads is keyed by the site's name.
+type siteLoads map[string]*siteLoad
+
+// measureSites also returns the ready slots that the load does not need.
+func (f Fleet) measureSites() (sites siteLoads, spareSlots float64) {
+	sites, spareSlots = siteLoads{}, -(1+f.SlackShare)*f.StreamCount-deviationCount*math.Sqrt(f.StreamCount)
+	for _, member := range f.Desired.GetRegistry().GetMembers() {
+		site := cmp.Or(sites[member.GetSite()], &siteLoad{})
+		if sites[member.GetSite()] = site; member.GetRole() == string(core.RoleOrigin) {
+			site.originCount = 1
+		}
+	}
+	for _, worker := range f.Workers {
+		if site := sites[worker.Member.GetSite()]; worker.Member.GetReference() {
+			site.referenceCount++
+		} else if worker.Slots > 0 && controlapi.IsReady(controlapi.FindWorkerVersion(worker.Report, f.Desired.GetCurrent().GetDigest())) {
+			site.servingCount++
+			spareSlots += worker.Slots
+		}
+	}
+	return sites, spareSlots
+}
+
+// compareCandidates prefers a site without a reference, and then one with an origin, which has each version first.
+func (s siteLoads) compareCandidates(first, second *Worker) int {
+	firstSite, secondSite := s[first.Member.GetSite()], s[second.Member.GetSite()]
+	return cmp.Or(
+		cmp.Compare(firstSite.referenceCount, secondSite.referenceCount), cmp.Compare(secondSite.originCount, firstSite.originCount),
+		cmp.Compare(first.Slots, second.Slots), cmp.Compare(secondSite.servingCount, firstSite.servingCount), cmp.Compare(second.getName(), first.getName()),
+	)
+}
+
+// ListReferenceWorkers returns the sorted names of the workers with Member.reference.
+func ListReferenceWorkers(desired *controlv1.DesiredState) (names []string) {
+	for _, member := range desired.GetRegistry().GetMembers() {
+		if member.GetReference() {
+			names = append(names, member.GetName())
+		}
+	}
+	return names
+}
+
+// IsPreparingReferences reports whether a reference engine is about to be selected, or cannot confirm a release yet.
+func (j *Job) IsPreparingReferences(fleet Fleet) bool {
+	scopes := fleet.listScopes()
+	if slices.ContainsFunc(scopes, func(scope *scopeView) bool { return scope.stored == nil }) || len(j.selectReferences(fleet, scopes)) > 0 {
+		return true
+	}
+	return slices.ContainsFunc(fleet.Workers, func(worker Worker) bool {
+		hasLoaded := slices.ContainsFunc(worker.Report.GetLoads(), func(load *controlv1.EngineLoad) bool { return load.GetKind() == kindReference })
+		isQualified := controlapi.FindScopeRecord(fleet.Desired, worker.Report.GetReference().GetScope()).GetHasQualifiedReference()
+		return worker.Member.GetReference() && (!hasLoaded || !isQualified)
+	})
+}
