@@ -29,6 +29,12 @@ func (g *gateRecorder) recordChanges(report *controlv1.WorkerReport) {
 	g.recordTransitions("unready", report, g.previous, controlapi.CountsTowardGate)
 	g.recordTransitions("verified", g.previous, report, hasVerified)
 	g.recordTransitions("ready", g.previous, report, controlapi.CountsTowardGate)
+	switch isReference, wasReference := report.GetReference() != nil, g.previous.GetReference() != nil; {
+	case isReference && !wasReference:
+		g.logger.Info(gateRecordMessage, "event", "reference")
+	case wasReference && !isReference:
+		g.logger.Info(gateRecordMessage, "event", "returned")
+	}
 	g.previous = report
 }
 

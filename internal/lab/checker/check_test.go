@@ -82,6 +82,14 @@ func (r *testRun) add(historyName string, record *history.Record) {
 	r.histories[historyName], r.last = append(r.histories[historyName], record), record
 }
 
+// addReferences leaves 69 of 98 serving workers ready.
+func (r *testRun) addReferences() {
+	r.addWorkerRecord("east-0", WorkerStopped, 12)
+	r.addWorkerRecord("east-98", WorkerReference, 5)
+	r.addWorkerRecord("east-98", WorkerStopped, 6)
+	r.addWorkerRecord("east-99", WorkerReference, 5)
+}
+
 func (r *testRun) addWorkerRecord(name core.NodeName, event WorkerEvent, seconds float64) {
 	r.facts.WorkerRecords = append(r.facts.WorkerRecords, WorkerRecord{toWallTime(seconds), name, event, manifestDigest, 1})
 }
@@ -137,6 +145,11 @@ var violationCases = []struct {
 	{"ready after a restart without verifying again", GateNotMet, func(r *testRun) { r.addWorkerRecord("east-0", WorkerStarted, 9.5) }},
 	{"dead worker counted", GateNotMet, func(r *testRun) { r.addWorkerRecord("east-0", WorkerStopped, 12) }},
 	{"unready worker counted", GateNotMet, func(r *testRun) { r.addWorkerRecord("east-0", WorkerUnready, 12) }},
+	{"reference counted", GateNotMet, func(r *testRun) { r.addWorkerRecord("east-0", WorkerReference, 11) }},
+	{"former reference omitted", GateNotMet, func(r *testRun) {
+		r.addReferences()
+		r.addWorkerRecord("east-99", WorkerReturned, 12)
+	}},
 	{"serving site omitted from the live set", GateNotMet, func(r *testRun) {
 		r.addWorkerRecord("east-0", WorkerStopped, 12)
 		r.facts.Commits[0].LiveSites = []core.SiteName{"west"}
@@ -180,6 +193,7 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 			r.facts.ClockUncertainty = 50 * time.Millisecond
 		},
 		"rollback as a higher epoch":            func(r *testRun) { r.add("A", newResponse("west", 50, 3, "v1")); r.facts.FinalEpochs[3] = "v1" },
+		"references count on neither side":      (*testRun).addReferences,
 		"worker dies while its report is fresh": func(r *testRun) { r.addWorkerRecord("east-0", WorkerStopped, 15) },
 		"isolated site serves within its TTL":   func(r *testRun) { r.facts.Isolations = []SiteInterval{{Site: "west", From: toWallTime(29.1)}} },
 		"site serves after its isolation ends":  func(r *testRun) { r.facts.Isolations = []SiteInterval{{"west", toWallTime(1), toWallTime(5)}} },

@@ -37,8 +37,8 @@ func (c checkRun) checkCommit(commit Commit, workers []workerTimeline) {
 		var readySlotCount, registeredSlotCount int
 		for _, worker := range workers {
 			if worker.Site == site {
-				registeredSlotCount += worker.SlotCount
-				readySlotCount += worker.countReadySlots(commit.Digest, earliest.Add(-maxReportAge), latest)
+				ready, registered := worker.countGateSlots(commit.Digest, earliest.Add(-maxReportAge), latest)
+				readySlotCount, registeredSlotCount = readySlotCount+ready, registeredSlotCount+registered
 			}
 		}
 		if readySlotCount*100 < registeredSlotCount*minVerifiedPercent {

@@ -24,7 +24,10 @@ const (
 	WorkerVerified WorkerEvent = "verified"
 	WorkerReady    WorkerEvent = "ready"
 	WorkerUnready  WorkerEvent = "unready"
-	WorkerStopped  WorkerEvent = "stopped"
+	// WorkerReference and WorkerReturned enclose the time in which a worker runs a reference engine in place of serving.
+	WorkerReference WorkerEvent = "reference"
+	WorkerReturned  WorkerEvent = "returned"
+	WorkerStopped   WorkerEvent = "stopped"
 )
 
 // WorkerRecord is one gate record of a worker's log.
@@ -65,12 +68,18 @@ type workerTimeline struct {
 	core.Member
 	firstVerifiedAt map[core.Digest]history.Time
 	readyIntervals  []readyInterval
+	// referenceIntervals continue while the worker is stopped.
+	referenceIntervals []interval
 }
+
+type interval struct{ from, to history.Time }
+
+func (i interval) overlaps(from, to history.Time) bool { return i.from <= to && i.to >= from }
 
 type readyInterval struct {
 	digest    core.Digest
 	slotCount int
-	from, to  history.Time
+	interval
 }
 
 func replayWorkerRecords(facts Facts) []workerTimeline {
@@ -95,14 +104,20 @@ func newWorkerTimeline(member core.Member, records []WorkerRecord) workerTimelin
 	isVerified := map[core.Digest]bool{}
 	for _, record := range records {
 		at := history.TimeOf(record.Time)
+		if last := len(timeline.referenceIntervals) - 1; last >= 0 && (record.Event == WorkerReturned || record.Event == WorkerStarted) {
+			timeline.referenceIntervals[last].to = min(timeline.referenceIntervals[last].to, at)
+		}
 		switch record.Event {
+		case WorkerReturned:
+		case WorkerReference:
+			timeline.referenceIntervals = append(timeline.referenceIntervals, interval{at, math.MaxInt64})
 		case WorkerVerified:
 			isVerified[record.Digest] = true
 			timeline.firstVerifiedAt[record.Digest] = history.Earliest(timeline.firstVerifiedAt[record.Digest], at)
 		case WorkerReady:
 			if isVerified[record.Digest] {
 				slotCount := min(record.SlotCount, member.SlotCount)
-				timeline.readyIntervals = append(timeline.readyIntervals, readyInterval{record.Digest, slotCount, at, math.MaxInt64})
+				timeline.readyIntervals = append(timeline.readyIntervals, readyInterval{record.Digest, slotCount, interval{at, math.MaxInt64}})
 			}
 		case WorkerUnready:
 			timeline.endReadiness(record.Digest, at)
@@ -127,9 +142,21 @@ func (w workerTimeline) endReadiness(digest core.Digest, at history.Time) {
 // countReadySlots returns the worker's slots if it was ready at any time in [from, to].
 func (w workerTimeline) countReadySlots(digest core.Digest, from, to history.Time) int {
 	for _, interval := range w.readyIntervals {
-		if interval.digest == digest && interval.from <= to && interval.to >= from {
+		if interval.digest == digest && interval.overlaps(from, to) {
 			return interval.slotCount
 		}
 	}
 	return 0
+}
+
+// countGateSlots returns the worker's ready and registered slots. A reference counts on neither side. If the role
+// has changed in [from, to], the gate may have seen either, so a ready worker counts and any other does not.
+func (w workerTimeline) countGateSlots(digest core.Digest, from, to history.Time) (readySlotCount, registeredSlotCount int) {
+	readySlotCount = w.countReadySlots(digest, from, to)
+	if slices.ContainsFunc(w.referenceIntervals, func(role interval) bool {
+		return role.from <= from && role.to >= to || role.overlaps(from, to) && readySlotCount == 0
+	}) {
+		return 0, 0
+	}
+	return readySlotCount, w.SlotCount
 }
