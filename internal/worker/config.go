@@ -64,12 +64,8 @@ type EngineConfig struct {
 	// ProbePrompt must yield a token within ProbeTimeout before a version serves.
 	ProbePrompt  string        `yaml:"probe_prompt"`
 	ProbeTimeout time.Duration `yaml:"probe_timeout"`
-	// SwapTimeout bounds a swap of weights, after which the engine restarts.
+	// SwapTimeout bounds a swap of weights, a reference's load or a fingerprint, after which the engine restarts.
 	SwapTimeout time.Duration `yaml:"swap_timeout"`
-	// ServesUnconfirmedSwaps lets a swapped engine serve before a fresh start has confirmed its version. It saves one engine
-	// start in each rollout of a new release. It is off because clients then get a faulty swap's answers until the audit.
-	// Turn it on only if a rollout's time matters more than that (journal/weight-swaps.md).
-	ServesUnconfirmedSwaps bool `yaml:"serve_unconfirmed_swaps,omitempty"`
 	// Health applies to engines that run as processes.
 	Health health.Config `yaml:"health"`
 	Fake   fake.Config   `yaml:"fake"`

@@ -6,98 +6,88 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/backoff"
-	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
 
-const (
-	// maxCheckConcurrency bounds the checks of a release that run at once.
-	maxCheckConcurrency = 8
-	commitPollInterval  = 100 * time.Millisecond
-)
-
-// loader turns a staged version into an instance that may serve.
+// loader runs the operations of engines. Each leaves in its engineProcess whatever the caller must close, also after an error.
 type loader struct {
-	name         core.NodeName
-	config       Config
-	engine       engine.Engine
-	stager       *stager
-	desired      *desiredState
-	history      *loadHistory
-	checkResults *checkResults
-	site         core.SiteName
-	metrics      *metrics
-	logger       *slog.Logger
-	changed      wakeup.Signal
-	// lifetime ends when the worker stops.
-	lifetime context.Context
-	// checkedDigests has the versions whose checks are running, as keys.
-	checkedDigests sync.Map
+	name    core.NodeName
+	config  Config
+	engine  engine.Engine
+	stager  *stager
+	desired *desiredState
+	history *loadHistory
+	checks  *releaseChecks
+	metrics *metrics
+	logger  *slog.Logger
 }
 
-// engineState describes the running engine of a resident.
-type engineState struct {
-	inspection engine.Inspection
-	isSwapped  bool
-	// fingerprint is that of controlv1.EngineReport.
-	fingerprint *controlv1.Fingerprint
-	// earlierParameterDigest is that of controlv1.EngineReport.
-	earlierParameterDigest []byte
+func (l *loader) runOperation(ctx context.Context, action lifecycle.Action, process *engineProcess, weights *store.Version, prepared *preparation) lifecycle.Result {
+	switch action {
+	case lifecycle.ActionSwap:
+		return l.swapEngine(ctx, process, weights, prepared)
+	case lifecycle.ActionStartReference:
+		return l.startReference(ctx, process, weights, prepared)
+	case lifecycle.ActionLoadReference:
+		return l.loadReference(ctx, process, weights, prepared)
+	default:
+		return l.startEngine(ctx, process, weights)
+	}
 }
 
-type loadedEngine struct {
-	engine.Instance
-	engineState
-	// checkDuration is no part of a forecast, because loads after the commit have no checks.
-	checkDuration time.Duration
-}
-
-// startEngine returns a validated instance of a verified and fsynced version, in a new process.
-func (l *loader) startEngine(ctx context.Context, weights *store.Version) (*loadedEngine, error) {
-	getDuration := startLoadTimer(ctx, weights)
+// startEngine starts a new process with a verified version, and validates it.
+func (l *loader) startEngine(ctx context.Context, process *engineProcess, weights *store.Version) lifecycle.Result {
+	getDuration, digest := startLoadTimer(ctx, weights), weights.Manifest().Digest()
 	instance, err := l.engine.Load(ctx, weights)
 	if err != nil {
-		return nil, fmt.Errorf("load: %w", err)
+		if ctx.Err() == nil {
+			weights.RequestScrub()
+		}
+		return lifecycle.Result{Err: fmt.Errorf("load: %w", err)}
 	}
-	started, digest := &loadedEngine{Instance: instance}, weights.Manifest().Digest()
-	// Validation comes first, so that it overlaps the last fsync.
-	if err = l.validateInstance(ctx, started, weights); err == nil {
-		err = weights.WaitComplete(ctx)
+	process.instance = instance
+	// The probes and the checks come first, so that they overlap the last fsync.
+	if err := l.probeStart(ctx, instance, weights); err != nil {
+		return lifecycle.Result{Err: err}
 	}
-	if err == nil {
-		started.inspection, err = l.engine.Inspect(weights)
+	checkDuration, result := l.checks.runChecks(ctx, instance, weights)
+	if result.Err != nil && result.Fault == lifecycle.FaultEngine {
+		return result
+	}
+	if err = weights.WaitComplete(ctx); err == nil {
+		process.inspection, err = l.engine.Inspect(weights)
 	}
 	if err != nil {
-		instance.Close()
-		return nil, err
+		return lifecycle.Result{Err: err}
 	}
 	duration := getDuration()
-	l.recordStart(max(duration-started.checkDuration, time.Millisecond))
-	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
-	if err := l.describeStart(ctx, started); err != nil && l.probeInstance(ctx, started, false) != nil && ctx.Err() == nil {
-		l.logger.Error("the engine has failed during a call for swaps, so it restarts without them", "digest", digest)
-		l.history.updateRecord(started.inspection, func(record *engineRecord) { record.crashReason = encodeError(err) })
-		instance.Close()
-		return l.startEngine(ctx, weights)
-	}
-	return started, nil
-}
-
-func (l *loader) recordStart(duration time.Duration) {
-	l.history.recordStart(duration)
+	l.history.recordStart(max(duration-checkDuration, time.Millisecond))
 	l.metrics.loads.WithLabelValues("start").Inc()
+	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
+	if process.inspection.NoSwapReason != "" || l.history.getRecord(process.inspection).crashReason != "" {
+		return result
+	}
+	process.scope, result.Fingerprint, err = l.describeProcess(ctx, instance.(engine.Swappable), process.inspection)
+	if result.Scope = process.scope; err == nil || ctx.Err() != nil {
+		return result
+	}
+	l.logger.Warn("a call for swaps has failed", "digest", digest, "error", err)
+	if l.probeStart(ctx, instance, weights) == nil || ctx.Err() != nil {
+		return result
+	}
+	l.logger.Error("the engine has failed during a call for swaps, so it restarts without them", "digest", digest)
+	l.history.updateRecord(process.inspection, func(record *engineRecord) { record.crashReason = controlapi.EncodeError(err) })
+	process.close()
+	return l.startEngine(ctx, process, weights)
 }
 
 // startLoadTimer measures a load without its wait for the transfer. getDuration waits until weights are complete, or ctx ends.
@@ -112,102 +102,48 @@ func startLoadTimer(ctx context.Context, weights *store.Version) (getDuration fu
 	return func() time.Duration { return max(time.Since(<-startTime), time.Millisecond) }
 }
 
-// validateInstance runs the probes, and the release's checks if needsChecks.
-func (l *loader) validateInstance(ctx context.Context, instance *loadedEngine, weights *store.Version) error {
+func (l *loader) probeStart(ctx context.Context, instance engine.Instance, weights *store.Version) error {
 	settings, err := engine.ReadRelease(weights)
 	if err != nil {
 		return err
 	}
-	digest := weights.Manifest().Digest()
-	needsChecks := l.needsChecks(digest)
-	// A base model may have been committed before release files existed.
-	needsChatProbe := !settings.IsBaseModel && (l.desired.isCandidate(digest) || settings.HasFile())
-	if err := l.probeInstance(ctx, instance, needsChatProbe); err != nil {
-		return err
-	}
-	if !needsChecks {
-		l.acceptVersion(digest)
-		return nil
-	}
-	startTime := time.Now()
-	err = l.runChecks(ctx, instance, digest, settings.Checks)
-	if instance.checkDuration = time.Since(startTime); errors.Is(err, errChecksNotNeeded) {
-		l.acceptVersion(digest)
-		return nil
-	}
-	if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); isWrongAnswer || err == nil {
-		if err := l.checkResults.recordResult(digest, !isWrongAnswer); err != nil {
-			l.logger.Warn("cannot store the result of the checks", "digest", digest, "error", err)
-		}
-	}
-	return err
-}
-
-// acceptVersion records a load that needed no checks, so that the version needs none once a later commit lists this site as untried.
-func (l *loader) acceptVersion(digest core.Digest) {
-	if l.checkResults.accepted.contains(digest) {
-		return
-	}
-	if err := l.checkResults.accepted.setMember(digest, true); err != nil {
-		l.logger.Warn("cannot store that the version needs no checks", "digest", digest, "error", err)
-	}
-}
-
-var errChecksNotNeeded = errors.New("another worker of the site has passed the checks, and the version is committed")
-
-// runChecks returns errChecksNotNeeded as soon as a commit ends the need for them, because clients then wait for this worker.
-func (l *loader) runChecks(ctx context.Context, instance engine.Instance, digest core.Digest, checks []release.Check) error {
-	if len(checks) == 0 {
-		return nil
-	}
-	l.checkedDigests.Store(digest, true)
-	defer l.checkedDigests.Delete(digest)
-	l.changed.Notify()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for backoff.Sleep(ctx, commitPollInterval) == nil {
-			if digest == controlapi.GetDigest(l.desired.getLatest().GetCurrent()) && !l.needsChecks(digest) {
-				cancel(errChecksNotNeeded)
-			}
-		}
-	}()
-	err := engine.RunChecks(ctx, instance, checks, min(l.config.SlotCount, maxCheckConcurrency))
-	if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); err != nil && !isWrongAnswer && errors.Is(context.Cause(ctx), errChecksNotNeeded) {
-		return errChecksNotNeeded
-	}
-	return err
-}
-
-// needsChecks is true for a committed version only after a wrong answer, or if no worker of this site had passed
-// them at the commit, as in a site that was added later. They would otherwise lengthen every reload that the clients wait for.
-func (l *loader) needsChecks(digest core.Digest) bool {
-	desired := l.desired.getLatest()
-	accepted, current := &l.checkResults.accepted, controlapi.GetDigest(desired.GetCurrent())
-	// A worker that has accepted the current version loads the previous one without checks, so that an outdated one cannot stop a rollback.
-	isUntried := slices.Contains(desired.GetUntriedSites(), string(l.site)) && !accepted.contains(current) &&
-		(digest == current || digest == controlapi.GetDigest(desired.GetPrevious()))
-	return l.desired.isCandidate(digest) || l.checkResults.failed.contains(digest) || isUntried && !accepted.contains(digest)
-}
-
-// probeInstance needs neither text nor a chat after a swap, which keeps the tokenizer and the template.
-func (l *loader) probeInstance(ctx context.Context, instance *loadedEngine, needsChatProbe bool) error {
 	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
 	defer cancel()
-	if instance.isSwapped {
-		return engine.ProbeOneStep(ctx, instance)
-	}
 	var chatProbe errgroup.Group
-	if needsChatProbe {
+	// A base model may have been committed before release files existed.
+	if !settings.IsBaseModel && (l.desired.isCandidate(weights.Manifest().Digest()) || settings.HasFile()) {
 		chatProbe.Go(func() error { return engine.ProbeChat(ctx, instance, l.config.Engine.ProbePrompt) })
 	}
 	return cmp.Or(engine.Probe(ctx, instance, l.config.Engine.ProbePrompt), chatProbe.Wait())
 }
 
-// isCandidate reports whether digest is the target of a rollout, and neither the
-// current nor the previous version.
-func (d *desiredState) isCandidate(digest core.Digest) bool {
-	latest := d.getLatest()
-	return digest == controlapi.GetDigest(latest.GetTarget()) &&
-		digest != controlapi.GetDigest(latest.GetCurrent()) && digest != controlapi.GetDigest(latest.GetPrevious())
+// describeProcess returns the scope and the fingerprint of a new process, or neither. If only the logprobs fail, it
+// returns both with the error. After any error the process may have crashed.
+func (l *loader) describeProcess(ctx context.Context, process engine.Fingerprinter, inspection engine.Inspection) (*controlv1.SwapScope, *controlv1.Fingerprint, error) {
+	queryCtx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
+	defer cancel()
+	platform, err := process.GetPlatform(queryCtx)
+	if ctx.Err() == nil {
+		l.history.updateRecord(inspection, func(record *engineRecord) { record.noSwapReason = controlapi.EncodeError(err) })
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	fingerprint, err := l.takeFingerprint(ctx, process)
+	if fingerprint == nil {
+		return nil, nil, cmp.Or(err, errors.New("the engine has no fingerprint"))
+	}
+	profile := inspection.Profile.Digest()
+	return &controlv1.SwapScope{Profile: profile[:], Platform: platform}, fingerprint, err
+}
+
+// takeFingerprint may return the digests with an error.
+func (l *loader) takeFingerprint(ctx context.Context, process engine.Fingerprinter) (*controlv1.Fingerprint, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
+	defer cancel()
+	fingerprint, err := process.TakeFingerprint(ctx)
+	if err != nil {
+		return fingerprint, fmt.Errorf("take the engine's fingerprint: %w", err)
+	}
+	return fingerprint, nil
 }

@@ -154,15 +154,18 @@ func (i *fragileInstance) StartStream(ctx context.Context, request *workerv1.Req
 func TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps(t *testing.T) {
 	config := newFakeEngineConfig()
 	config.Engine.Fake.SwapDelay = new(swapDelay)
+	desired := &desiredState{}
 	starter := &loader{
-		config: config, engine: fragileEngine{fake.New(config.Engine.Fake, nil)}, desired: &desiredState{}, history: &loadHistory{mismatches: &swapMismatches{}},
-		checkResults: newCheckResults(t.TempDir()), metrics: newMetrics(prometheus.NewRegistry(), 1), logger: slog.New(slog.DiscardHandler),
+		config: config, engine: fragileEngine{fake.New(config.Engine.Fake, nil)}, desired: desired, history: &loadHistory{},
+		checks: &releaseChecks{desired: desired, results: newCheckResults(t.TempDir())}, metrics: newMetrics(prometheus.NewRegistry(), 1), logger: slog.New(slog.DiscardHandler),
 	}
-	started, err := starter.startEngine(t.Context(), enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))
-	require.NoError(t, err)
-	defer started.Close()
-	require.NoError(t, engine.Probe(t.Context(), started, "Hi"))
-	require.Contains(t, starter.history.getNoSwapReason(started.inspection), "EngineDeadError")
+	var process engineProcess
+	defer process.close()
+	result := starter.startEngine(t.Context(), &process, enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))
+	require.NoError(t, result.Err)
+	require.Nil(t, result.Scope)
+	require.NoError(t, engine.Probe(t.Context(), process.instance, "Hi"))
+	require.Contains(t, starter.history.getNoSwapReason(process.inspection), "EngineDeadError")
 }
 
 func TestUntriedSiteChecksThePreviousVersionOnlyOnAWorkerWithoutAnAcceptedVersion(t *testing.T) {

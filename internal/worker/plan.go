@@ -16,7 +16,7 @@ type plan struct {
 	named []core.Digest
 	// rejected has the named digests that exceed memory_limit. They are not fetched.
 	rejected map[core.Digest]error
-	// resident has the named digests that should be loaded.
+	// resident has the named digests that should be loaded. It is empty for a reference.
 	resident []core.Digest
 	// singleResident means that the versions before and after the next cutover
 	// cannot be loaded together.
@@ -51,6 +51,9 @@ func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Con
 	})
 	if result.singleResident {
 		candidates = selectSingleResident(candidates, controlapi.GetDigest(controlapi.GetResidentVersion(desired, name)), isLoaded, prepared)
+	}
+	if controlapi.IsReference(desired, name) {
+		return result
 	}
 	var totalBytes int64
 	for index, version := range candidates {

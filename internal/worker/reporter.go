@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -16,11 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/diskmonitor"
-	"github.com/gulmora/gulmora/internal/worker/engine"
 )
-
-// maxErrorSize bounds each error of a report, in bytes. The reports of a whole site share one lease renewal.
-const maxErrorSize = 2048
 
 var (
 	errShuttingDown  = errors.New("the worker is shutting down")
@@ -40,9 +35,9 @@ type reporter struct {
 	metrics   *metrics
 }
 
-func (r *reporter) publishStatus(current plan, view engineView) *workerv1.Status {
-	status := r.buildStatus(current, view.residents, view.prepared)
-	view.addToReport(status.Report)
+func (r *reporter) publishStatus(view engineView) *workerv1.Status {
+	status := r.buildStatus(view)
+	r.metrics.residentVersions.Set(float64(len(view.machine.ListEngines())))
 	r.gate.recordChanges(status.Report)
 	r.routers.publishStatus(status)
 	r.metrics.setVersions(status.Report)
@@ -50,7 +45,8 @@ func (r *reporter) publishStatus(current plan, view engineView) *workerv1.Status
 	return status
 }
 
-func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentState, prepared preparations) *workerv1.Status {
+func (r *reporter) buildStatus(view engineView) *workerv1.Status {
+	current := view.plan
 	report := &controlv1.WorkerReport{
 		Name:            string(r.self.Config.Name),
 		Binary:          controlapi.EncodeBinary(core.GetBinary()),
@@ -63,7 +59,7 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 		SlotCount:       int64(r.streams.slotCount),
 	}
 	if err := r.disk.GetFailure(); err != nil {
-		report.DiskError = encodeError(err)
+		report.DiskError = controlapi.EncodeError(err)
 	}
 	status := &workerv1.Status{
 		Incarnation:    uint64(r.self.Incarnation),
@@ -84,21 +80,18 @@ func (r *reporter) buildStatus(current plan, residents map[core.Digest]residentS
 	for _, digest := range current.named {
 		version, problem := r.describeStaging(digest, current.rejected[digest])
 		if controlapi.HasCompleteCopy(version) {
-			state, isResident := residents[digest]
-			version.State, problem = describeLoad(state, isResident, slices.Contains(current.resident, digest), prepared[digest])
-			version.Draining, version.IsChecking = state.loaded && !controlapi.IsReady(version), state.isChecking
-			_, isWrongAnswer := errors.AsType[engine.WrongAnswerError](state.failure)
-			version.AwaitsRetry = state.released && state.failure != nil && !isWrongAnswer
+			problem = view.describeVersion(version)
 		}
 		if problem != nil {
-			version.Error = encodeError(problem)
+			version.Error = controlapi.EncodeError(problem)
 		}
 		report.Versions = append(report.Versions, version)
 	}
-	for digest, state := range residents {
-		status.EngineStalled = status.EngineStalled || state.loaded && state.stalled
-		if state.loaded && !controlapi.IsReady(controlapi.FindWorkerVersion(report, digest[:])) {
-			status.DrainingDigests = append(status.DrainingDigests, digest[:])
+	view.addToReport(report)
+	status.EngineStalled = view.driver.hasStalledEngine()
+	for _, engine := range view.machine.ListEngines() {
+		if engine.AcceptsStreams() && !controlapi.IsReady(controlapi.FindWorkerVersion(report, engine.Version[:])) {
+			status.DrainingDigests = append(status.DrainingDigests, engine.Version[:])
 		}
 	}
 	slices.SortFunc(status.DrainingDigests, bytes.Compare)
@@ -141,49 +134,22 @@ func (r *reporter) describeStaging(digest core.Digest, rejection error) (version
 	return version, problem
 }
 
-// describeLoad returns the state of a verified version, and what blocks it.
-func describeLoad(state residentState, isResident, isPlanned bool, prepared *preparation) (_ controlv1.VersionState, problem error) {
-	switch {
-	case state.failure != nil:
-		return controlv1.VersionState_VERSION_STATE_FAILED, state.failure
-	case prepared == nil && !isResident:
-		return controlv1.VersionState_VERSION_STATE_FETCHING, nil
-	case prepared != nil && prepared.failure != nil && !state.loaded:
-		return controlv1.VersionState_VERSION_STATE_FAILED, prepared.failure
-	case !isPlanned || state.loaded && state.draining:
-		return controlv1.VersionState_VERSION_STATE_VERIFIED, nil
-	case !isResident:
-		return controlv1.VersionState_VERSION_STATE_VERIFIED, errAwaitingDrain
-	case state.loaded:
-		return controlv1.VersionState_VERSION_STATE_READY, nil
-	default:
-		return controlv1.VersionState_VERSION_STATE_LOADING, nil
-	}
-}
-
 func isFetching(version *controlv1.WorkerVersion) bool {
 	return version.State == controlv1.VersionState_VERSION_STATE_FETCHING
 }
 
-// checkReadiness passes if the worker serves a version, or the fleet has none.
+// checkReadiness passes if the worker serves a version or is a reference, or the fleet has no version.
 func checkReadiness(status *workerv1.Status, desired *controlv1.DesiredState) error {
 	switch {
 	case status.GetShuttingDown():
 		return errShuttingDown
 	case desired == nil:
 		return errors.New("no router or control node has sent the desired state")
-	case desired.Current != nil && !slices.ContainsFunc(status.GetReport().GetVersions(), controlapi.IsReady):
+	case status.GetReport().GetReference().GetError() != "":
+		return fmt.Errorf("the reference engine has failed: %s", status.GetReport().GetReference().GetError())
+	case status.GetReport().GetReference() == nil && desired.Current != nil && !slices.ContainsFunc(status.GetReport().GetVersions(), controlapi.IsReady):
 		current := controlapi.FindWorkerVersion(status.GetReport(), desired.Current.Digest)
 		return fmt.Errorf("version %s is not ready: %s", desired.Current.Name, cmp.Or(current.GetError(), controlapi.FormatEnum(current.GetState())))
 	}
 	return nil
-}
-
-// encodeError returns the start of err's message as valid UTF-8, without which a report cannot be marshaled.
-func encodeError(err error) string {
-	message := strings.ToValidUTF8(err.Error(), "\uFFFD")
-	if len(message) > maxErrorSize {
-		return strings.ToValidUTF8(message[:maxErrorSize], "") + "..."
-	}
-	return message
 }

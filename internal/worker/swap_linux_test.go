@@ -14,7 +14,7 @@ import (
 func TestKernelLocksTheTargetAndThePreviousVersionWhereTheyFit(t *testing.T) {
 	runWithFixture(t, func(config *Config) { enableSwaps(config); config.HostMemoryLimit = new(units.Bytes(3 * versionSize)) }, func(t *testing.T, f *fixture) {
 		previous := f.startSwappableVersion()
-		current, target := f.activateVersion(f.pushVersion("v2")), f.pushVersion("v3")
+		current, target := f.activateVersion(f.pushConfirmedVersion("v2")), f.pushVersion("v3")
 		f.stageVersion(target)
 		mappings, err := os.ReadFile("/proc/self/smaps")
 		require.NoError(t, err)

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,7 +15,9 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 const (
@@ -24,35 +25,60 @@ const (
 	swapDelay = 4 * time.Second
 	// maxLoadOverhead bounds what a worker adds to its engine's delay, in virtual time.
 	maxLoadOverhead = 60 * time.Millisecond
-
-	resultPassed     = controlv1.SwapVerdict_RESULT_PASSED
-	resultMismatched = controlv1.SwapVerdict_RESULT_MISMATCHED
 )
 
-func enableConfirmedSwaps(config *Config) {
+func enableSwaps(config *Config) {
 	limitToOneVersion(config)
 	config.Engine.Fake.LoadDelay, config.Engine.Fake.SwapDelay = loadDelay, new(swapDelay)
 }
 
-func enableSwaps(config *Config) {
-	enableConfirmedSwaps(config)
-	config.Engine.ServesUnconfirmedSwaps = true
+// getLoad returns the reported load whose engine holds version, or nil.
+func (f *fixture) getLoad(version *controlv1.Version) *controlv1.EngineLoad {
+	report := f.status.Load().GetReport()
+	for _, load := range report.GetLoads() {
+		if load.GetId() == controlapi.FindWorkerVersion(report, version.GetDigest()).GetLoadId() {
+			return load
+		}
+	}
+	return nil
 }
 
-// setVerdict acts as the leader for the scope of the engine that holds version.
-func (f *fixture) setVerdict(version *controlv1.Version, result controlv1.SwapVerdict_Result, references ...*controlv1.SwapReference) {
-	f.waitUntil(func() bool { return f.getVersionReport(version).GetEngine() != nil })
-	f.desired.SwapVerdicts = []*controlv1.SwapVerdict{{
-		Scope: f.getVersionReport(version).GetEngine().GetScope(), Result: result, Reason: "the verdict's reason", Check: f.desired.SwapCheck, References: references,
-	}}
-	f.desired.SwapCheck = nil
-	f.sendDesiredState()
+func (f *fixture) isSwapped(version *controlv1.Version) bool {
+	require.NotNil(f.test, f.getLoad(version))
+	return f.getLoad(version).GetKind() == controlv1.LoadKind_LOAD_KIND_SWAP
 }
 
-// startSwappableVersion returns a ready version whose profile may swap.
+// addScope acts as the leader for the scope of the engine that holds version.
+func (f *fixture) addScope(version *controlv1.Version) *controlv1.ScopeRecord {
+	f.desired.ReferenceTable = []*controlv1.ScopeRecord{{Scope: f.getLoad(version).GetScope()}}
+	f.confirmVersion(version)
+	return f.desired.ReferenceTable[0]
+}
+
+// confirmVersion adds the fingerprint of an independent load of version to the table, with the next desired state.
+func (f *fixture) confirmVersion(version *controlv1.Version) *controlv1.VersionRecord {
+	weights, _ := f.seed.Lookup(controlapi.GetDigest(version))
+	started, err := fake.New(fake.DefaultConfig(), nil).Load(f.test.Context(), weights)
+	require.NoError(f.test, err)
+	defer started.Close()
+	fingerprint, err := started.(engine.Swappable).TakeFingerprint(f.test.Context())
+	require.NoError(f.test, err)
+	record := &controlv1.VersionRecord{Digest: version.GetDigest(), Accepted: []*controlv1.Consensus{{Fingerprint: fingerprint}}}
+	f.desired.ReferenceTable[0].Versions = append(f.desired.ReferenceTable[0].Versions, record)
+	return record
+}
+
+func (f *fixture) pushConfirmedVersion(name string) *controlv1.Version {
+	version := f.pushVersion(name)
+	f.confirmVersion(version)
+	return version
+}
+
+// startSwappableVersion returns a ready and confirmed version whose scope may swap.
 func (f *fixture) startSwappableVersion() *controlv1.Version {
 	version := f.activateVersion(f.pushVersion("v1"))
-	f.setVerdict(version, resultPassed)
+	f.addScope(version)
+	f.sendDesiredState()
 	f.waitUntil(func() bool { return f.status.Load().GetReport().GetNextLoad().GetSwaps() })
 	return version
 }
@@ -78,19 +104,9 @@ func (f *fixture) requireReadyAfter(version *controlv1.Version, startTime time.T
 	require.WithinRange(f.test, time.Now(), startTime.Add(expected), startTime.Add(expected+maxLoadOverhead))
 }
 
-func (f *fixture) requestCheck(version *controlv1.Version, isAudit bool) {
-	f.desired.SwapCheck = &controlv1.SwapCheck{Id: f.desired.LogIndex, Worker: workerName, Digest: version.Digest, IsAudit: isAudit}
-	f.sendDesiredState()
-}
-
-func (f *fixture) waitForSample() *controlv1.SwapSample {
-	f.waitUntil(func() bool { return f.status.Load().GetReport().GetSwapSample() != nil })
-	return f.status.Load().GetReport().GetSwapSample()
-}
-
 func TestSwapAndRollbackTakeTheSwapDelayAndEqualAFreshStart(t *testing.T) {
 	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-		v1, v2 := f.startSwappableVersion(), f.pushVersion("v2")
+		v1, v2 := f.startSwappableVersion(), f.pushConfirmedVersion("v2")
 		firstText := f.runRequest(v1, 5).text
 		require.True(t, f.stageVersion(v2).GetSwaps())
 		f.requireLoadTime(v2, swapDelay)
@@ -112,20 +128,21 @@ func TestSwapAndRollbackTakeTheSwapDelayAndEqualAFreshStart(t *testing.T) {
 func TestWorkerRestartsAndSaysWhy(t *testing.T) {
 	weights := bytes.Repeat([]byte("2"), versionSize)
 	for expected, test := range map[string]struct {
-		files  enginetest.Files
-		result controlv1.SwapVerdict_Result
+		files     enginetest.Files
+		hasRecord bool
+		banReason string
 	}{
-		"no check has compared":  {enginetest.Files{"weights": weights}, 0},
-		"the verdict's reason":   {enginetest.Files{"weights": weights}, resultMismatched},
-		"tokenizer.json differs": {enginetest.Files{"weights": weights, "tokenizer.json": []byte("{}")}, resultPassed},
-		"shape differs":          {enginetest.Files{"weights": weights[1:]}, resultPassed},
-		"command differs":        {enginetest.Files{"weights": weights, release.FileName: []byte("arguments: [--fast]")}, resultPassed},
+		"no record of this engine": {enginetest.Files{"weights": weights}, false, ""},
+		"the ban's reason":         {enginetest.Files{"weights": weights}, true, "the ban's reason"},
+		"tokenizer.json differs":   {enginetest.Files{"weights": weights, "tokenizer.json": []byte("{}")}, true, ""},
+		"shape differs":            {enginetest.Files{"weights": weights[1:]}, true, ""},
+		"command differs":          {enginetest.Files{"weights": weights, release.FileName: []byte("arguments: [--fast]")}, true, ""},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
 				v1, v2 := f.activateVersion(f.pushVersion("v1")), f.pushFiles("v2", test.files)
-				if test.result != 0 {
-					f.setVerdict(v1, test.result)
+				if test.hasRecord {
+					f.addScope(v1).BanReason = test.banReason
 				}
 				forecast := f.stageVersion(v2)
 				require.Contains(t, forecast.GetRestartReason(), expected)
@@ -141,7 +158,7 @@ func TestWorkerRestartsAndSaysWhy(t *testing.T) {
 
 func TestRollbackDuringASwapCostsNoStart(t *testing.T) {
 	runWithFixture(t, enableSwaps, func(_ *testing.T, f *fixture) {
-		v1, v2 := f.startSwappableVersion(), f.pushVersion("v2")
+		v1, v2 := f.startSwappableVersion(), f.pushConfirmedVersion("v2")
 		f.setTarget(v2, workerName)
 		f.waitForState(v2, stateLoading)
 		startTime := time.Now()
@@ -149,6 +166,31 @@ func TestRollbackDuringASwapCostsNoStart(t *testing.T) {
 		f.setTarget(nil)
 		f.requireReadyAfter(v1, startTime, 2*swapDelay-5*time.Millisecond)
 	})
+}
+
+func TestCutoverDuringAStartFinishesItAndThenSwaps(t *testing.T) {
+	const elapsed = loadDelay / 2
+	for name, test := range map[string]struct {
+		banReason string
+		expected  time.Duration
+	}{"swap": {"", loadDelay - elapsed + swapDelay}, "banned": {"the ban's reason", loadDelay}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
+				v1, v2 := f.startSwappableVersion(), f.pushConfirmedVersion("v2")
+				f.desired.ReferenceTable[0].BanReason = test.banReason
+				f.stageVersion(v2)
+				f.stopWorker()
+				f.startWorker()
+				startTime := time.Now()
+				f.sendDesiredState()
+				time.Sleep(elapsed)
+				require.Equal(t, stateLoading, f.getVersionReport(v1).GetState())
+				f.activateVersion(v2)
+				require.InDelta(t, elapsed+test.expected, time.Since(startTime), float64(time.Second))
+				require.Equal(t, test.banReason == "", f.isSwapped(v2))
+			})
+		})
+	}
 }
 
 func TestReleaseThatFailsItsChecksIsSwappedOut(t *testing.T) {
@@ -165,93 +207,20 @@ func TestReleaseThatFailsItsChecksIsSwappedOut(t *testing.T) {
 
 func TestWorkerWithTwoResidentVersionsSwapsTheOlderEngine(t *testing.T) {
 	runWithFixture(t, func(config *Config) { enableSwaps(config); config.ResidentVersionLimit = 2 }, func(t *testing.T, f *fixture) {
-		f.setVerdict(f.activateVersion(f.pushVersion("v1")), resultPassed)
-		v2, v3 := f.activateVersion(f.pushVersion("v2")), f.pushVersion("v3")
+		f.addScope(f.activateVersion(f.pushVersion("v1")))
+		v2, v3 := f.activateVersion(f.pushVersion("v2")), f.pushConfirmedVersion("v3")
 		open, startTime := f.startEndlessStream(v2), time.Now()
 		f.setTarget(v3)
-		require.True(t, f.waitForState(v3, stateReady).GetEngine().GetSwapped())
+		f.waitForState(v3, stateReady)
+		require.True(t, f.isSwapped(v3))
 		require.Less(t, time.Since(startTime), loadDelay/2)
 		f.waitForTokens(open, 1)
 	})
 }
 
-func TestCheckedEngineServesOnlyAfterItsVerdict(t *testing.T) {
-	for name, test := range map[string]struct {
-		result         controlv1.SwapVerdict_Result
-		expectedDelay  time.Duration
-		expectsSwapped bool
-	}{"passed": {resultPassed, 0, true}, "mismatched": {resultMismatched, loadDelay, false}, "no peer": {0, loadDelay, false}} {
-		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-				v1 := f.activateVersion(f.pushVersion("v1"))
-				fresh := f.getVersionReport(v1).GetEngine()
-				require.True(t, fresh.GetNeedsCheck())
-				f.requestCheck(v1, false)
-				sample := f.waitForSample()
-				require.Equal(t, fresh.GetFingerprint().String(), sample.GetFingerprint().String())
-				require.Equal(t, swapDelay, sample.GetSwapDuration().AsDuration())
-				time.Sleep(loadDelay)
-				require.Equal(t, stateLoading, f.getVersionReport(v1).GetState())
-
-				if test.result != 0 {
-					f.setVerdict(v1, test.result)
-				}
-				f.desired.SwapCheck = nil
-				f.requireLoadTime(v1, test.expectedDelay)
-				require.Equal(t, test.expectsSwapped, f.getVersionReport(v1).GetEngine().GetSwapped())
-				require.Equal(t, test.result == 0, f.status.Load().GetReport().GetSwapSample() != nil)
-			})
-		})
-	}
-}
-
-func TestAuditWaitsForStreamsAndComparesWithARestart(t *testing.T) {
-	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-		f.startSwappableVersion()
-		v2 := f.activateVersion(f.pushVersion("v2"))
-		open := f.startEndlessStream(v2)
-		f.requestCheck(v2, true)
-		require.False(t, f.waitForState(v2, stateVerified).GetLoadForecast().GetSwaps())
-		f.desired.SwapCheck = nil
-		f.requireLoadTime(v2, 0)
-
-		f.requestCheck(v2, true)
-		f.waitForTokens(open, drainTokenCount)
-		f.client.Cancel(open.streamID)
-		sample := f.waitForSample()
-		restarted := f.waitForState(v2, stateReady).GetEngine()
-		require.False(t, restarted.GetSwapped())
-		require.Equal(t, sample.GetFingerprint().String(), restarted.GetFingerprint().String())
-	})
-}
-
-func TestSwapThatDiffersFromTheReferenceNeverServesAgain(t *testing.T) {
-	for _, isKnownBefore := range []bool{false, true} {
-		t.Run(fmt.Sprint("known_before=", isKnownBefore), func(t *testing.T) {
-			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-				v2 := f.activateVersion(f.pushVersion("v2"))
-				agreement, v1 := f.getReference(v2), f.startSwappableVersion()
-				reference := &controlv1.SwapReference{Digest: v2.Digest, ParameterDigest: []byte("other")}
-				if isKnownBefore {
-					f.setVerdict(v1, resultPassed, reference)
-					f.setAgreements(agreement)
-					f.stageVersion(v2)
-					f.requireLoadTime(v2, swapDelay+loadDelay)
-				} else {
-					open := f.startEndlessStream(f.activateVersion(v2))
-					f.setVerdict(v2, resultMismatched, reference)
-					f.waitUntil(open.hasEnded)
-					f.waitForState(v2, stateLoading)
-				}
-				require.False(t, f.waitForState(v2, stateReady).GetEngine().GetSwapped())
-			})
-		})
-	}
-}
-
 func TestHostMemoryHoldsTheVersionThatIsNeededNext(t *testing.T) {
 	runWithFixture(t, func(config *Config) { enableSwaps(config); config.HostMemoryLimit = new(units.Bytes(versionSize)) }, func(t *testing.T, f *fixture) {
-		v1, v2 := f.startSwappableVersion(), f.pushVersion("v2")
+		v1, v2 := f.startSwappableVersion(), f.pushConfirmedVersion("v2")
 		require.Empty(t, f.stageVersion(v2).GetHostMemoryProblem())
 		f.requireLoadTime(v2, swapDelay)
 		require.Contains(t, f.getVersionReport(v1).GetLoadForecast().GetHostMemoryProblem(), "host_memory_limit")
@@ -277,7 +246,7 @@ func (f *fixture) corruptWeightsSilently(version *controlv1.Version) {
 
 func TestWorkerDrainsOnlyAfterItHasVerifiedTheTarget(t *testing.T) {
 	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-		v1, v2 := f.startSwappableVersion(), f.pushVersion("v2")
+		v1, v2 := f.startSwappableVersion(), f.pushConfirmedVersion("v2")
 		f.stageVersion(v2)
 		// Without a seeder, the worker cannot repair the file.
 		f.desired.Registry = &controlv1.Registry{LogIndex: 2, Members: controlapi.EncodeMembers([]core.Member{f.member})}
@@ -290,7 +259,8 @@ func TestWorkerDrainsOnlyAfterItHasVerifiedTheTarget(t *testing.T) {
 
 		f.desired.Registry = &controlv1.Registry{LogIndex: 3, Members: controlapi.EncodeMembers(f.members)}
 		f.sendDesiredState()
-		require.True(t, f.waitForState(v2, stateReady).GetEngine().GetSwapped())
+		f.waitForState(v2, stateReady)
+		require.True(t, f.isSwapped(v2))
 	})
 }
 
@@ -298,7 +268,7 @@ func TestFileThatChangesAfterItsVerificationIsRepairedBeforeServing(t *testing.T
 	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
 		v1 := f.startSwappableVersion()
 		expected := f.runRequest(v1, 3).text
-		f.activateVersion(f.pushVersion("v2"))
+		f.activateVersion(f.pushConfirmedVersion("v2"))
 		f.corruptWeightsSilently(v1)
 		require.Equal(t, expected, f.runRequest(f.activateVersion(v1), 3).text)
 	})

@@ -10,65 +10,76 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
 
-var (
-	errSwapContradicted = errors.New("the swapped engine is not known to equal a fresh start")
-	errSwapsForbidden   = errors.New("the latest verdict on the profile forbids swaps")
-)
-
-// swapEngine takes ownership of process, and swaps it to weights. Only the worker's
-// shutdown interrupts the swap, because that would cost a start. After an error the
-// engine is closed, unless both results are set: it is then intact, but must not serve weights.
-func (l *loader) swapEngine(ctx context.Context, weights *store.Version, prepared *preparation, process engine.Process) (*loadedEngine, error) {
-	startTime, digest := time.Now(), weights.Manifest().Digest()
-	swapped, parameterDigest, err := l.swapVerifiedFiles(weights, prepared.locked, process)
-	if verdict := l.history.findVerdict(l.desired.getLatest(), prepared.Inspection); err == nil && controlapi.ContradictsSwap(verdict, digest[:], parameterDigest) {
-		if err = errSwapContradicted; controlapi.PermitsSwaps(verdict) {
-			// A swap to this version has equaled a start, so the fault may be that of the machine that confirmed it.
-			l.history.recordRejectedLoad(digest, prepared.Inspection, parameterDigest)
-		}
-	}
+// swapEngine overwrites the weights of process, and validates it.
+func (l *loader) swapEngine(ctx context.Context, process *engineProcess, weights *store.Version, prepared *preparation) lifecycle.Result {
+	startTime := time.Now()
+	fingerprint, err := l.replaceWeights(ctx, process, weights, prepared.locked)
 	if err != nil {
-		process.Close()
-		return nil, fmt.Errorf("swap: %w", err)
-	}
-	loaded := &loadedEngine{Instance: swapped, engineState: engineState{
-		inspection: prepared.Inspection, isSwapped: true, fingerprint: &controlv1.Fingerprint{ParameterDigest: parameterDigest},
-	}}
-	if l.history.isOutlier(l.desired.getLatest(), loaded.engineState, digest) {
-		loaded.Close()
-		return nil, fmt.Errorf("swap: %w", errParameterOutlier)
-	}
-	if err := l.validateInstance(ctx, loaded, weights); err != nil {
-		// A release that fails its own checks casts no doubt on the engine, which can swap back.
-		if _, isWrongAnswer := errors.AsType[engine.WrongAnswerError](err); ctx.Err() != nil || isWrongAnswer && l.needsChecks(digest) {
-			return loaded, err
+		if ctx.Err() == nil {
+			l.metrics.failedSwaps.Inc()
 		}
-		loaded.Close()
-		return nil, err
+		return lifecycle.Result{Fingerprint: fingerprint, Err: fmt.Errorf("swap: %w", err)}
 	}
 	duration := time.Since(startTime)
-	l.history.updateRecord(prepared.Inspection, func(record *engineRecord) { record.swapDuration = duration - loaded.checkDuration })
+	l.history.updateRecord(prepared.Inspection, func(record *engineRecord) { record.swapDuration = duration })
 	l.metrics.loads.WithLabelValues("swap").Inc()
-	l.logger.Info("engine swapped", "digest", digest, "seconds", duration.Seconds())
-	return loaded, nil
+	l.logger.Info("engine swapped", "digest", weights.Manifest().Digest(), "seconds", duration.Seconds())
+	_, result := l.checks.runChecks(ctx, process.instance, weights)
+	result.Fingerprint, result.Duration = fingerprint, duration
+	return result
 }
 
-// swapVerifiedFiles hashes the files after the swap, unless they are locked and were hashed before.
-func (l *loader) swapVerifiedFiles(weights *store.Version, locked *lockedFiles, process engine.Process) (_ engine.Swappable, parameterDigest []byte, err error) {
-	ctx, cancel := context.WithTimeout(l.lifetime, l.config.Engine.SwapTimeout)
+// replaceWeights returns a fingerprint with an error only if the reference table rejects it.
+func (l *loader) replaceWeights(ctx context.Context, process *engineProcess, weights *store.Version, locked *lockedFiles) (*controlv1.Fingerprint, error) {
+	detached := process.detachInstance()
+	var swapped engine.Swappable
+	err := l.readVerifiedFiles(ctx, weights, locked, func(ctx context.Context, files *store.Snapshot) (err error) {
+		swapped, _, err = detached.Swap(ctx, weights, files)
+		return err
+	})
+	if swapped == nil {
+		detached.Close()
+		return nil, err
+	}
+	if process.instance = swapped; err != nil {
+		return nil, err
+	}
+	fingerprint, err := l.takeFingerprint(ctx, swapped)
+	if err != nil {
+		return nil, err
+	}
+	// The answers of an engine that is known to be wrong must not count against the release.
+	digest := weights.Manifest().Digest()
+	load := &controlv1.EngineLoad{Digest: digest[:], Scope: process.scope, Kind: controlv1.LoadKind_LOAD_KIND_SWAP, Fingerprint: fingerprint}
+	if judgment, reason := controlapi.JudgeLoad(l.desired.getLatest(), l.name, load, false); judgment == controlapi.JudgmentReject {
+		return fingerprint, errors.New(reason)
+	}
+	// A swap keeps the tokenizer and the template, so the probe needs neither text nor a chat.
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
+	defer cancel()
+	if err := engine.ProbeOneStep(ctx, swapped); err != nil {
+		return nil, err
+	}
+	return fingerprint, nil
+}
+
+// readVerifiedFiles calls read, and then hashes the files, unless they are locked and were hashed before.
+func (l *loader) readVerifiedFiles(ctx context.Context, weights *store.Version, locked *lockedFiles, read func(context.Context, *store.Snapshot) error) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
 	defer cancel()
 	var files *store.Snapshot
 	wasLocked := locked.isIntact()
 	if wasLocked {
 		files = locked.snapshot
 	} else if files, err = weights.PrepareLoad(ctx); err != nil {
-		return nil, nil, err
+		return err
 	}
-	swapped, parameterDigest, err := process.Swap(ctx, weights, files)
+	err = read(ctx, files)
 	if !wasLocked || !locked.isIntact() {
 		err = errors.Join(err, files.Verify(ctx))
 	}
-	return swapped, parameterDigest, errors.Join(err, files.CheckLoaded())
+	return errors.Join(err, files.CheckLoaded())
 }

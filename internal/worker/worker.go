@@ -1,9 +1,9 @@
 // Package worker is the worker role: it stages the versions that the control
 // group names, loads them into an engine, and serves its site's routers.
 //
-// Desired state flows into the reconciler, the one goroutine that decides what
-// is loaded. It passes disk work to the stager, and loaded instances to the
-// streamTable, so that no stream waits for either.
+// Desired state flows into the reconciler, the one goroutine that runs the engines'
+// state machine (package lifecycle). It passes disk work to the stager, starts and swaps to
+// the loader, and loaded instances to the streamTable, so that no stream waits for any of them.
 package worker
 
 import (
@@ -28,6 +28,7 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai"
+	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
 
 const (
@@ -114,19 +115,17 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		retainedCount: config.RetainedVersionCount, versions: versions, transfers: c.transfers, epochs: epochs,
 		logger: self.Logger, orderChanged: wakeup.NewSignal(),
 	}
-	history := &loadHistory{
-		servesUnconfirmedSwaps: config.Engine.ServesUnconfirmedSwaps,
-		mismatches:             openSwapMismatches(filepath.Join(self.Config.DataDir, swapMismatchesFileName), self.Logger),
+	machine := lifecycle.New(lifecycle.Config{Worker: self.Config.Name, CanHold: config.canHold})
+	loads := &loader{
+		name: self.Config.Name, config: config, engine: adapter, stager: c.stager, desired: c.desired, history: &loadHistory{},
+		checks: newReleaseChecks(self, config.SlotCount, c.desired, changed), metrics: counters, logger: self.Logger,
 	}
 	c.reconciler = &reconciler{
-		name: self.Config.Name, config: config, desired: c.desired, stager: c.stager, changed: changed,
-		preparer: newPreparer(adapter, c.stager, config.getHostMemoryLimit(), changed), history: history,
-		runner: &residentRunner{
-			loader: &loader{
-				name: self.Config.Name, config: config, engine: adapter, stager: c.stager, desired: c.desired, history: history,
-				checkResults: newCheckResults(self.Config.DataDir), site: self.Config.Site,
-				metrics: counters, logger: self.Logger, changed: changed,
-			},
+		name: self.Config.Name, config: config, desired: c.desired, stager: c.stager, changed: changed, loader: loads, machine: machine,
+		preparer: newPreparer(adapter, c.stager, config.getHostMemoryLimit(), changed),
+		bans:     openSwapBans(filepath.Join(self.Config.DataDir, swapBansFileName), self.Logger),
+		driver: &engineDriver{
+			machine: machine, loader: loads, handles: map[lifecycle.EngineID]*engineHandle{},
 			previews: newPreviewServer(self.Server, c.desired, config.SlotCount),
 			counters: newPromptCounters(self.Server),
 			streams:  c.streams, routers: c.routers, metrics: counters, logger: self.Logger, changed: changed,

@@ -15,10 +15,11 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
 
 // drainTokenCount tokens take longer than the drain grace period.
-const drainTokenCount = int64(drainGracePeriod/time.Millisecond) + 100
+const drainTokenCount = int64(lifecycle.DrainGracePeriod/time.Millisecond) + 100
 
 func keepDefaults(*Config) {}
 

@@ -43,7 +43,7 @@ func startCheckedFleet(t *testing.T, options fleetOptions) *fleet {
 	lab := startFleet(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
 	defer cancel()
-	require.NoError(t, lab.Operator.WaitForSwapChecks(ctx, lab.nodes))
+	require.NoError(t, lab.Operator.WaitForReferences(ctx, lab.nodes))
 	return lab
 }
 

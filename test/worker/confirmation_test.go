@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
@@ -13,14 +14,24 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
-func TestNewReleaseCostsOneStartAndItsRollbackNone(t *testing.T) {
+func TestNewReleaseStartsEnginesOnlyWithoutAReferenceAndItsRollbackNone(t *testing.T) {
+	const byStart, byReference = "a fresh start must first confirm the swap; 4 workers will swap weights.", "9 workers will swap weights; a reference engine on"
 	for name, test := range map[string]struct {
-		residentVersionLimit int
-		flags                []string
-	}{"one resident version": {1, nil}, "urgent": {1, []string{"--urgent"}}, "two resident versions": {2, nil}} {
+		siteWorkerCount, residentVersionLimit int
+		flags                                 []string
+		expectedStatus                        string
+		expectedStartCount                    float64
+	}{
+		"one resident version":             {2, 1, nil, byStart, swapcheck.ConfirmerCount},
+		"urgent":                           {2, 1, []string{"--urgent"}, byStart, swapcheck.ConfirmerCount},
+		"two resident versions":            {2, 2, nil, byStart, swapcheck.ConfirmerCount},
+		"reference":                        {5, 1, nil, byReference, 0},
+		"reference, two resident versions": {5, 2, nil, byReference, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			layout := labtest.NewTopology()
+			layout.WorkerCount = test.siteWorkerCount
 			layout.Settings = topology.Settings{core.RoleWorker: yamlfile.Settings{}.
 				With("resident_version_limit", test.residentVersionLimit).With("engine.fake.load_delay", "4s").With("engine.fake.swap_delay", "10ms")}
 			lab := labtest.Start(t, labtest.Options{Topology: layout, KeepEmpty: true})
@@ -38,17 +49,18 @@ func TestNewReleaseCostsOneStartAndItsRollbackNone(t *testing.T) {
 				_, err := lab.Operator.RollOutVersion(t.Context(), core.VersionName(version))
 				require.NoError(t, err)
 			}
-			waitForOutput(t, lab, "a fresh start must first confirm the swap; 4 workers will swap weights.", "status")
+			waitForOutput(t, lab, test.expectedStatus, "status")
 			startCount := countStarts()
 
 			lab.Run(t, "model", "push", enginetest.Files{"weights": {9}}.WriteDirectory(t), "--name", "new")
 			lab.Run(t, append([]string{"rollout", "start", "new", "--detach"}, test.flags...)...)
-			waitForOutput(t, lab, "waiting for a fresh start of new to confirm its swap", "status")
+			if test.expectedStartCount > 0 {
+				waitForOutput(t, lab, "waiting for a fresh start of new to confirm its swap", "status")
+			}
 			lab.Run(t, "rollout", "status", "--watch")
-			require.InDelta(t, startCount+1, countStarts(), 0)
-			require.NotContains(t, lab.Run(t, "status"), "audit")
+			require.InDelta(t, startCount+test.expectedStartCount, countStarts(), 0)
 			lab.Run(t, "rollout", "undo")
-			require.InDelta(t, startCount+1, countStarts(), 0)
+			require.InDelta(t, startCount+test.expectedStartCount, countStarts(), 0)
 		})
 	}
 }

@@ -36,22 +36,19 @@ func waitForOutput(t *testing.T, lab *labtest.Lab, expected string, arguments ..
 func TestOperatorSeesWhetherARolloutSwapsAlsoAfterAControlRestart(t *testing.T) {
 	t.Parallel()
 	layout := labtest.NewTopology()
-	layout.Settings = topology.Settings{
-		core.RoleWorker:  yamlfile.Settings{}.With("resident_version_limit", 1).With("engine.fake.swap_delay", "10ms").With("engine.serve_unconfirmed_swaps", true),
-		core.RoleControl: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
-	}
+	layout.Settings = topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("resident_version_limit", 1).With("engine.fake.swap_delay", "10ms")}
 	lab := labtest.Start(t, labtest.Options{Topology: layout, KeepEmpty: true})
 	for name, files := range map[string]enginetest.Files{"v1": {"weights": {1}}, "v2": {"weights": {2}}, "v3": {"weights": {3}, "config.json": []byte("{}")}} {
 		lab.Run(t, "model", "push", files.WriteDirectory(t), "--name", name)
 	}
 	lab.Run(t, "rollout", "start", "v1")
-	const nextRelease = "For a release that changes only the weights' values, 4 workers will swap weights"
-	waitForOutput(t, lab, nextRelease+".", "status")
+	const nextRelease = "For a release that changes only the weights' values, a fresh start must first confirm the swap; 4 workers will swap weights."
+	waitForOutput(t, lab, nextRelease, "status")
 	control := string(lab.File.NodesWithRole(core.RoleControl)[0].Name)
 	lab.Run(t, "lab", "fault", "kill", control)
 	lab.Run(t, "lab", "fault", "start", control)
 	lab.Run(t, "rollout", "start", "v2")
-	waitForOutput(t, lab, nextRelease+"; the latest swap awaits its audit.", "status")
+	waitForOutput(t, lab, nextRelease, "status")
 	waitForOutput(t, lab, "swap in ", "node", "list")
 	for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
 		require.Positive(t, labtest.ReadMetric(t, worker, `gulmora_worker_loads_total{method="swap"}`))

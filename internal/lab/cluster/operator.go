@@ -141,21 +141,18 @@ func (o *Operator) RollOutVersion(ctx context.Context, name core.VersionName) (*
 		return nil, fmt.Errorf("the rollout of version %s was aborted: %s", name, rollout.GetReason())
 	}
 	if _, err = o.WaitUntilCurrent(ctx, o.file.Nodes); err == nil {
-		err = o.WaitForSwapChecks(ctx, o.file.Nodes)
+		err = o.WaitForReferences(ctx, o.file.Nodes)
 	}
 	return rollout, err
 }
 
-// WaitForSwapChecks waits until every profile has its verdict, and nodes are ready
-// again. The fleet must have spare capacity. A sole worker is not checked.
-func (o *Operator) WaitForSwapChecks(ctx context.Context, nodes []clusterfile.Node) error {
+// WaitForReferences waits until the reference table has every scope, the reference engines that the fleet
+// can spare are able to confirm a release, and nodes are current.
+func (o *Operator) WaitForReferences(ctx context.Context, nodes []clusterfile.Node) error {
 	err := WaitUntil(ctx, func() error {
-		status, err := o.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
-		copies := ListWorkerCopies(status, core.VersionName(status.GetVersion()))
-		for name, held := range copies {
-			if held.GetEngine().GetNeedsCheck() && len(copies) > 1 {
-				return fmt.Errorf("the profile of %s has no verdict on swaps", name)
-			}
+		status, err := o.GetStatus(ctx, &controlv1.GetStatusRequest{})
+		if swaps := status.GetSwaps(); swaps.GetIsPreparingReferences() {
+			return fmt.Errorf("the reference engines of workers %v are not ready", swaps.GetReferenceWorkers())
 		}
 		return err
 	})
@@ -200,23 +197,20 @@ func (o *Operator) waitForRouters(ctx context.Context, hasEpoch bool) error {
 }
 
 // WaitUntilCurrent waits until all of nodes are ready and the workers among them
-// have loaded the current version. It returns the current epoch.
+// have loaded the current version, or have verified it if they run a reference engine. It returns the current epoch.
 func (o *Operator) WaitUntilCurrent(ctx context.Context, nodes []clusterfile.Node) (core.Epoch, error) {
-	return o.WaitUntilSelectedCurrent(ctx, func(*controlv1.Status) []clusterfile.Node { return nodes })
-}
-
-// WaitUntilSelectedCurrent is WaitUntilCurrent for the nodes that selectNodes returns for the latest status.
-func (o *Operator) WaitUntilSelectedCurrent(ctx context.Context, selectNodes func(*controlv1.Status) []clusterfile.Node) (core.Epoch, error) {
 	var status *controlv1.Status
-	var nodes []clusterfile.Node
 	err := WaitUntil(ctx, func() (err error) {
 		if status, err = o.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true}); err != nil {
 			return err
 		}
-		nodes = selectNodes(status)
 		copies := ListWorkerCopies(status, core.VersionName(status.GetVersion()))
 		for _, node := range nodes {
-			if held := copies[node.Name]; node.Role == core.RoleWorker && held.GetState() != controlv1.VersionState_VERSION_STATE_READY {
+			held, expected := copies[node.Name], controlv1.VersionState_VERSION_STATE_READY
+			if slices.Contains(status.GetSwaps().GetReferenceWorkers(), string(node.Name)) {
+				expected = controlv1.VersionState_VERSION_STATE_VERIFIED
+			}
+			if node.Role == core.RoleWorker && held.GetState() != expected {
 				return fmt.Errorf("%s has version %s in state %s with %d bytes staged %s", node.Name, status.GetVersion(), held.GetState(), held.GetStagedBytes(), held.GetError())
 			}
 		}

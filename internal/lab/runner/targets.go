@@ -60,6 +60,11 @@ func (r *run) resolveTarget(ctx context.Context, target string, candidates []clu
 	switch target {
 	case scenario.TargetLeader, scenario.TargetLeaderSite, scenario.TargetFollowers:
 		return r.resolveLeaderTarget(ctx, target)
+	case scenario.TargetReferenceWorkers:
+		status, err := r.cluster.Operator.GetStatus(ctx, &controlv1.GetStatusRequest{})
+		return func(node clusterfile.Node) bool {
+			return slices.Contains(status.GetSwaps().GetReferenceWorkers(), string(node.Name))
+		}, err
 	case scenario.TargetBusiestSender:
 		target = r.findBusiest(candidates, func(node clusterfile.Node) string { return string(node.Name) })
 	case scenario.TargetBusiestSite:

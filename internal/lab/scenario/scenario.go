@@ -104,14 +104,15 @@ type Selector struct {
 
 // Keywords for targets that are resolved when a step fires.
 const (
-	TargetLeader        = "leader"
-	TargetLeaderSite    = "leader_site"
-	TargetFollowers     = "followers"
-	TargetBusiestSender = "busiest_sender"
-	TargetBusiestSite   = "busiest_site"
+	TargetLeader           = "leader"
+	TargetLeaderSite       = "leader_site"
+	TargetFollowers        = "followers"
+	TargetBusiestSender    = "busiest_sender"
+	TargetBusiestSite      = "busiest_site"
+	TargetReferenceWorkers = "reference_workers"
 )
 
-var targetKeywords = []string{TargetLeader, TargetLeaderSite, TargetFollowers, TargetBusiestSender, TargetBusiestSite}
+var targetKeywords = []string{TargetLeader, TargetLeaderSite, TargetFollowers, TargetBusiestSender, TargetBusiestSite, TargetReferenceWorkers}
 
 // Rollout holds the arguments of `rollout start` or `rollout undo`.
 type Rollout struct {

@@ -1,0 +1,91 @@
+package worker
+
+import (
+	"log/slog"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/file/statefile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+)
+
+const (
+	// swapBansFileName is in the data directory. Its record is a list of encoded controlv1.SwapVerdict.
+	swapBansFileName      = "swap-mismatches.json"
+	swapBansFormatVersion = 1
+)
+
+// swapBans keeps every ban of a scope that the worker has seen. The control group can lose
+// one by a restore, or drop it for later scopes. It is owned by the reconciler's goroutine.
+type swapBans struct {
+	path     string
+	logger   *slog.Logger
+	verdicts []*controlv1.SwapVerdict
+}
+
+// openSwapBans logs an unreadable file, and then depends on the control group's bans.
+func openSwapBans(path string, logger *slog.Logger) *swapBans {
+	bans := &swapBans{path: path, logger: logger}
+	encodedVerdicts, err := statefile.Read[[][]byte](path, swapBansFormatVersion)
+	for _, encoded := range encodedVerdicts {
+		verdict := &controlv1.SwapVerdict{}
+		if err = proto.Unmarshal(encoded, verdict); err != nil {
+			break
+		}
+		bans.verdicts = append(bans.verdicts, verdict)
+	}
+	if err != nil {
+		logger.Error("cannot read the bans of swaps", "path", path, "error", err)
+	}
+	return bans
+}
+
+// listLostBans returns the stored bans of the scopes that desired has without a ban. No engine swaps in a scope that it lacks.
+func (b *swapBans) listLostBans(desired *controlv1.DesiredState) (lost []*controlv1.SwapBan) {
+	for _, verdict := range b.verdicts {
+		if record := controlapi.FindScopeRecord(desired, verdict.GetScope()); record != nil && record.GetBanReason() == "" {
+			lost = append(lost, &controlv1.SwapBan{Scope: verdict.GetScope(), Reason: verdict.GetReason()})
+		}
+	}
+	return lost
+}
+
+// restoreBans returns desired, or a copy that has its lost bans.
+func (b *swapBans) restoreBans(desired *controlv1.DesiredState) *controlv1.DesiredState {
+	lost := b.listLostBans(desired)
+	if len(lost) > 0 {
+		desired = proto.CloneOf(desired)
+	}
+	for _, ban := range lost {
+		controlapi.FindScopeRecord(desired, ban.GetScope()).BanReason = ban.GetReason()
+	}
+	return desired
+}
+
+// recordBans stores the new bans of desired.
+func (b *swapBans) recordBans(desired *controlv1.DesiredState) {
+	for _, record := range desired.GetReferenceTable() {
+		isStored := func(verdict *controlv1.SwapVerdict) bool {
+			return controlapi.IsSameScope(verdict.GetScope(), record.GetScope())
+		}
+		if record.GetBanReason() == "" || slices.ContainsFunc(b.verdicts, isStored) {
+			continue
+		}
+		b.verdicts = append(b.verdicts, &controlv1.SwapVerdict{Scope: record.GetScope(), Result: controlv1.SwapVerdict_RESULT_MISMATCHED, Reason: record.GetBanReason()})
+		if err := b.writeFile(); err != nil {
+			b.logger.Warn("cannot store the bans of swaps", "path", b.path, "error", err)
+		}
+	}
+}
+
+func (b *swapBans) writeFile() (err error) {
+	encodedVerdicts := make([][]byte, len(b.verdicts))
+	for index, verdict := range b.verdicts {
+		if encodedVerdicts[index], err = proto.Marshal(verdict); err != nil {
+			return err
+		}
+	}
+	return statefile.Write(b.path, swapBansFormatVersion, encodedVerdicts)
+}
