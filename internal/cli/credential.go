@@ -133,6 +133,9 @@ func newCertificateListCommand() *cobra.Command {
 			}
 			values, rows := []credentialRow{}, [][]string{}
 			for _, credential := range access.GetCredentials() {
+				if strings.HasPrefix(credential.GetName(), core.NodeCredentialPrefix) {
+					continue
+				}
 				row := credentialRow{Name: credential.GetName(), Role: credential.GetRole(), IsRevoked: credential.GetRole() == "", Site: credential.GetSite()}
 				if credential.GetExpiry() != nil {
 					row.Expiry = credential.GetExpiry().AsTime().Format(time.RFC3339)
@@ -181,7 +184,7 @@ func newCertificateRevokeCommand() *cobra.Command {
 func checkNotNode(ctx context.Context, control *client.Client, name string) error {
 	desired, err := control.GetLatestDesiredState(ctx)
 	if member := controlapi.FindMember(desired.GetRegistry(), name); member != nil {
-		return fmt.Errorf("%s is a %s, and a node's certificate cannot be revoked alone: run `gulmora node remove %[1]s`, and `gulmora certificate rotate-ca` if its key has leaked", name, member.GetRole())
+		return fmt.Errorf("%s is a %s, and a node's certificate cannot be revoked alone: run `gulmora node remove %[1]s`, which revokes it", name, member.GetRole())
 	}
 	return err
 }

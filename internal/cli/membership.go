@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +16,16 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
-const acceptOutageFlag = "accept-outage"
+const (
+	acceptOutageFlag       = "accept-outage"
+	revocationPollInterval = 50 * time.Millisecond
+)
 
 func addAcceptOutageFlag(command *cobra.Command) *cobra.Command {
 	command.Flags().Bool(acceptOutageFlag, false, "proceed even if the fleet is left with no serving capacity, no origin, or a control group that tolerates no failure")
@@ -57,8 +62,17 @@ func addNode(command *cobra.Command, control *client.Client, entry provision.Nod
 	err = control.AddNodes(command.Context(), []core.Member{entry.Member})
 	if _, isRejected := errors.AsType[client.RejectionError](err); isRejected && !isRetry {
 		return errors.Join(err, dropFleetNodes(command, isEntry))
+	} else if err != nil {
+		return err
 	}
-	return err
+	// The removal of an earlier node with this name has revoked the certificate.
+	access, err := control.GetAccess(command.Context())
+	if err != nil {
+		return err
+	}
+	return withFleetDirectory(func(_ *cobra.Command, directory string, _ []string) error {
+		return provision.RaiseNodeGeneration(directory, entry.Member, controlapi.GetNodeGeneration(access, entry.Name))
+	})(command, nil)
 }
 
 // dropFleetNodes removes the matching nodes from the fleet directory, if the cluster file has one.
@@ -99,7 +113,7 @@ func printNodesResult(command *cobra.Command, names []string, state, field strin
 }
 
 func newNodeRemoveCommand() *cobra.Command {
-	return addAcceptOutageFlag(newNodesCommand("remove", "Unregister nodes, all or none. A worker's slots then leave the commit gate", removeNodes))
+	return addAcceptOutageFlag(newNodesCommand("remove", "Unregister nodes, all or none, and revoke their certificates. A worker's slots then leave the commit gate", removeNodes))
 }
 
 func removeNodes(command *cobra.Command, control *client.Client, names []string) error {
@@ -143,7 +157,7 @@ func removeMembers(command *cobra.Command, control *client.Client, names []strin
 			quorum.Controls = append(quorum.Controls, member)
 		}
 	}
-	if err := waitForVoterRemoval(command.Context(), quorum, isRemoved); err != nil {
+	if err := waitForVoterRemoval(command.Context(), control, quorum, isRemoved); err != nil {
 		return err
 	}
 	return dropFleetNodes(command, func(entry provision.Node) bool { return isRemoved(entry.Member) })
@@ -164,18 +178,30 @@ func removeUnregisteredNodes(command *cobra.Command, control *client.Client, clu
 	return executeChange(command, control, &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: removal}})
 }
 
-// waitForVoterRemoval returns once the matching control nodes have left the Raft membership, which follows the registry one node at a time.
-func waitForVoterRemoval(ctx context.Context, quorum consensus.Client, isRemoved func(core.Member) bool) error {
+// waitForVoterRemoval returns once the matching control nodes have left the Raft membership, which follows the registry one
+// node at a time, and their certificates have ended.
+func waitForVoterRemoval(ctx context.Context, control *client.Client, quorum consensus.Client, isRemoved func(core.Member) bool) error {
 	var names []core.NodeName
-	for _, control := range quorum.Controls {
-		if isRemoved(control) && !slices.Contains(names, control.Name) {
-			names = append(names, control.Name)
+	for _, member := range quorum.Controls {
+		if isRemoved(member) && !slices.Contains(names, member.Name) {
+			names = append(names, member.Name)
 		}
+	}
+	if len(names) == 0 {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumCommandTimeout)
 	defer cancel()
-	if len(names) > 0 && quorum.WaitForRemoval(ctx, names) != nil {
-		return fmt.Errorf("control nodes %v are unregistered, but may still vote: start a majority of the others, and stop these only once `gulmora quorum status` shows them as joining", names)
+	if quorum.WaitForRemoval(ctx, names) != nil {
+		return fmt.Errorf("control nodes %v are unregistered, but may still vote: start a majority of the others, and stop these only once this command succeeds", names)
 	}
-	return nil
+	for {
+		pending, err := control.ListPendingRevocations(ctx)
+		if err == nil && !slices.ContainsFunc(names, func(name core.NodeName) bool { return slices.Contains(pending, string(name)) }) {
+			return nil
+		}
+		if err := cmp.Or(err, backoff.Sleep(ctx, revocationPollInterval)); err != nil {
+			return fmt.Errorf("control nodes %v no longer vote, but their certificates may still be valid: %w", names, err)
+		}
+	}
 }

@@ -112,6 +112,10 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 		return nil
 	})
 	tasks.Go(func() error {
+		server.removeDeadWorkers(ctx)
+		return nil
+	})
+	tasks.Go(func() error {
 		defer stopServing()
 		return server.group.Run(ctx)
 	})

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -123,7 +124,7 @@ func (s *server) GetHistory(ctx context.Context, call *connect.Request[controlv1
 func (s *server) GetAccess(ctx context.Context, call *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error) {
 	return queryLeader(ctx, s, call.Msg, controlv1connect.OperatorServiceClient.GetAccess, func() (*controlv1.GetAccessResponse, error) {
 		access, err := s.coordinator.GetAccess()
-		return &controlv1.GetAccessResponse{Access: access}, err
+		return &controlv1.GetAccessResponse{Access: access, PendingRevocations: slices.Clone(s.coordinator.GetState().ListPendingRevocations())}, err
 	})
 }
 

@@ -36,7 +36,8 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 	}
 	// Signing stays off the coordinator's goroutine. Only the leader's result is sent.
 	response, signingError := s.signWorkerCertificate(request)
-	return leaderCall[controlv1.RegisterResponse]{
+	var joinGeneration uint64
+	result, err := leaderCall[controlv1.RegisterResponse]{
 		handle: func(reply func(*controlv1.RegisterResponse, error)) {
 			if signingError != nil {
 				reply(nil, leader.NewRejectionError(signingError))
@@ -48,7 +49,15 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 				return
 			}
 			caller := leader.Registrant{Incarnation: request.GetIncarnation(), HasOtherProcess: request.GetHasOtherProcess(), NewKeySha256: hashKey(request.GetNewPublicKey())}
-			s.coordinator.Register(newRegisterCommand(request), caller, func(entry *controlv1.Member, err error) {
+			command := newRegisterCommand(request)
+			if register := command.GetCommand().GetRegisterNode(); register.GetJoin() && s.coordinator.GetState().HasRevokedKey(register.GetMember()) {
+				reply(&controlv1.RegisterResponse{NeedsNewKey: true}, nil)
+				return
+			}
+			s.coordinator.Register(command, caller, func(entry *controlv1.Member, err error) {
+				if request.GetToken() != "" {
+					joinGeneration = controlapi.GetNodeGeneration(s.coordinator.GetState().GetAccess(), core.NodeName(entry.GetName()))
+				}
 				response.Ephemeral = entry.GetEphemeral()
 				reply(response, err)
 			})
@@ -57,6 +66,16 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 			return controlv1connect.NewNodeServiceClient(httpClient, baseURL).Register(ctx, connect.NewRequest(request))
 		},
 	}.serve(ctx, s)
+	if err != nil || joinGeneration == 0 {
+		return result, err
+	}
+	// The name had another holder. The join itself may have revoked it, so only now is the generation known.
+	request.Generation = joinGeneration
+	if response, err = s.signWorkerCertificate(request); err != nil {
+		return nil, toConnectError(err)
+	}
+	result.Msg.Certificate = response.GetCertificate()
+	return result, nil
 }
 
 // ReportRevocations implements controlv1connect.NodeServiceHandler.
@@ -90,7 +109,8 @@ func (s *server) hasOtherProcess(ctx context.Context, request *controlv1.Registe
 func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) error {
 	caller, certificate := transport.PeerFromContext(ctx), transport.CertificateFromContext(ctx)
 	requested, permitted := pki.IdentityOf(controlapi.DecodeMember(request.GetMember())), caller
-	if request.Issuer = nil; !pki.IsJoined(certificate) || request.GetLeave() {
+	request.Issuer, request.Generation = nil, 0
+	if !pki.IsJoined(certificate) || request.GetLeave() {
 		request.NewPublicKey = nil
 	}
 	switch {
@@ -100,11 +120,11 @@ func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) e
 		request.Incarnation, request.Leave = 0, false
 		request.Token, permitted = string(caller.Name), pki.Identity{Name: requested.Name, Role: core.RoleWorker, Site: caller.Site}
 	case pki.IsJoined(certificate):
-		request.Token, request.PublicKey, request.Issuer = "", certificate.RawSubjectPublicKeyInfo, certificate.RawIssuer
+		request.Token, request.PublicKey, request.Issuer, request.Generation = "", certificate.RawSubjectPublicKeyInfo, certificate.RawIssuer, caller.Generation
 	default:
 		request.Token, request.PublicKey = "", nil
 	}
-	if requested != permitted {
+	if !requested.HasSameHolder(permitted) {
 		return fmt.Errorf("the certificate of %s in site %q cannot register %s in site %q", caller, caller.Site, requested, requested.Site)
 	}
 	return nil
@@ -125,6 +145,7 @@ func newRegisterCommand(request *controlv1.RegisterRequest) *controlv1.ExecuteRe
 	register := &controlv1.RegisterNode{Member: member, Join: request.GetToken() != "", Leave: request.GetLeave()}
 	// Outside a join, the flag applies only to a worker that the registry lacks.
 	member.Ephemeral = len(member.GetKeySha256()) > 0 && request.GetMember().GetEphemeral()
+	member.Leaving = !register.GetJoin() && request.GetMember().GetLeaving()
 	return &controlv1.ExecuteRequest{
 		Actor:   cmp.Or(request.GetToken(), member.GetName()),
 		Command: &controlv1.Command{IdempotencyKey: rand.Text(), Operation: &controlv1.Command_RegisterNode{RegisterNode: register}},
@@ -140,6 +161,7 @@ func (s *server) signWorkerCertificate(request *controlv1.RegisterRequest) (*con
 		return nil, fmt.Errorf("control node %s cannot sign certificates; run `gulmora init` and install every node again: %w", s.node.Config.Name, err)
 	}
 	identity := pki.IdentityOf(controlapi.DecodeMember(request.GetMember()))
+	identity.Generation = request.GetGeneration()
 	publicKey := request.GetPublicKey()
 	switch {
 	case len(request.GetNewPublicKey()) > 0:

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -26,6 +27,11 @@ func FindCredential(access *controlv1.Access, name string) *controlv1.Credential
 		return access.GetCredentials()[index]
 	}
 	return nil
+}
+
+// GetNodeGeneration returns the lowest generation of a valid certificate for node.
+func GetNodeGeneration(access *controlv1.Access, node core.NodeName) uint64 {
+	return FindCredential(access, node.GetCredentialName()).GetGeneration()
 }
 
 // PutCredential adds credential to access, or replaces the one with its name.

@@ -19,7 +19,7 @@ func MeetsGate(verifiedSlots, registeredSlots int64) bool {
 
 // GetGateSlots returns the slots of member that the gate counts, even if it is dead or drained.
 func GetGateSlots(member *controlv1.Member) int64 {
-	if member.GetJoining() || member.GetReference() {
+	if member.GetJoining() || member.GetLeaving() || member.GetReference() {
 		return 0
 	}
 	return member.GetSlots()

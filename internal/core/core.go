@@ -19,6 +19,12 @@ type Epoch uint64
 // NodeName identifies a node within the fleet.
 type NodeName string
 
+// NodeCredentialPrefix starts the credential name of each node. No valid name has it, so a node and an operator can share a name.
+const NodeCredentialPrefix = "node/"
+
+// GetCredentialName returns the name under which the node's certificates are revoked.
+func (n NodeName) GetCredentialName() string { return NodeCredentialPrefix + string(n) }
+
 // SiteName identifies a site within the fleet.
 type SiteName string
 

@@ -32,6 +32,11 @@ func (n *Node) HasOtherProcess(ctx context.Context, member core.Member, incarnat
 // IsRegisteredAs reports whether the latest registry has member unchanged.
 func (n *Node) IsRegisteredAs(member core.Member) bool { return hasMember(n.registry.Load(), member) }
 
+// IsLeaving reports whether the latest registry says that this node is shutting down.
+func (n *Node) IsLeaving() bool {
+	return controlapi.FindMember(n.registry.Load(), string(n.Config.Name)).GetLeaving()
+}
+
 // WasRegisteredAs is IsRegisteredAs for the last registry before the loss that notified Recovering.
 func (n *Node) WasRegisteredAs(member core.Member) bool {
 	return hasMember(n.lostRegistry.Load(), member)

@@ -72,7 +72,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 		return nil, err
 	}
 	identity := pki.Identity{Name: config.Name, Role: role, Site: config.Site}
-	if actual := credentials.Identity(); actual != identity {
+	if actual := credentials.Identity(); !actual.HasSameHolder(identity) {
 		return nil, fmt.Errorf("%s is for %s in site %q, expected %s in site %q", config.TLS.Certificate, actual, actual.Site, identity, identity.Site)
 	}
 	network, err := transport.NewNetwork(config.Network)

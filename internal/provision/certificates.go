@@ -23,7 +23,30 @@ type certificateHolder struct {
 }
 
 func getNodeHolder(directory string, member core.Member) certificateHolder {
-	return certificateHolder{pki.IdentityOf(member), filepath.Join(GetNodeDirectory(directory, member.Name), tlsDirectory)}
+	holder := certificateHolder{pki.IdentityOf(member), filepath.Join(GetNodeDirectory(directory, member.Name), tlsDirectory)}
+	if existing, err := pki.ReadIdentity(pki.FilesIn(holder.directory)); err == nil && existing.Name == member.Name {
+		holder.identity.Generation = existing.Generation
+	}
+	return holder
+}
+
+// RaiseNodeGeneration gives member a new key and certificate, unless its certificate has at least generation.
+func RaiseNodeGeneration(directory string, member core.Member, generation uint64) error {
+	return WithLock(directory, func() error {
+		holder := getNodeHolder(directory, member)
+		if holder.identity.Generation >= generation {
+			return nil
+		}
+		authority, err := loadAuthority(directory)
+		if err != nil {
+			return err
+		}
+		holder.identity.Generation = generation
+		if _, err = authority.Issue(holder.directory, holder.identity); errors.Is(err, pki.ErrExternalFiles) {
+			return fmt.Errorf("%s is registered, but its removal has revoked its certificate: it needs a new key, and a subject with dnQualifier=%d: %w", holder.identity, generation, err)
+		}
+		return err
+	})
 }
 
 func (h certificateHolder) hasCertificate() bool {

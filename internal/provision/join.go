@@ -2,6 +2,7 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,13 +46,21 @@ func Join(ctx context.Context, token Token, entry Node, isEphemeral bool, nodeDi
 	}
 	return WithLock(nodeDirectory, func() error {
 		files := pki.FilesIn(filepath.Join(nodeDirectory, tlsDirectory))
-		publicKey, err := pki.EnsureKey(files.Key)
-		if err != nil {
-			return err
+		register := func() (*controlv1.RegisterResponse, error) {
+			publicKey, err := pki.EnsureKey(files.Key)
+			if err != nil {
+				return nil, err
+			}
+			request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{entry.Member})[0], PublicKey: publicKey}
+			request.Member.Ephemeral = isEphemeral
+			return client.New(dialer, controls).SendRegistration(ctx, request)
 		}
-		request := &controlv1.RegisterRequest{Member: controlapi.EncodeMembers([]core.Member{entry.Member})[0], PublicKey: publicKey}
-		request.Member.Ephemeral = isEphemeral
-		response, err := client.New(dialer, controls).SendRegistration(ctx, request)
+		response, err := register()
+		if response.GetNeedsNewKey() { // The directory has the key of a removed worker.
+			if err = errors.Join(os.RemoveAll(files.Certificate), os.Remove(files.Key)); err == nil {
+				response, err = register()
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -121,7 +121,7 @@ func moveNodeDirectories(directory string, members map[core.NodeName]core.Member
 		}
 	}
 	for _, identity := range listProvisionedNodes(removed) {
-		if identity == pki.IdentityOf(members[identity.Name]) {
+		if identity.HasSameHolder(pki.IdentityOf(members[identity.Name])) {
 			if err := restoreNodeDirectory(directory, identity.Name); err != nil {
 				return err
 			}

@@ -67,7 +67,7 @@ func (*unresponsivePeer) HandleCancel(streamlink.StreamID) {}
 func (p *unresponsivePeer) HandleState([]byte) error {
 	if p.requestCount.Load() == 0 {
 		offer := &routerv1.VersionCapacity{Digest: routertest.NewVersion("v1").GetDigest(), SpareSlots: 1 << 40}
-		p.session.Load().SendState(&routerv1.Capacity{AnswersProbe: true, Versions: []*routerv1.VersionCapacity{offer}})
+		p.session.Load().SendState(&routerv1.Capacity{AnswersProbe: true, ClusterVersion: core.LatestClusterVersion, Versions: []*routerv1.VersionCapacity{offer}})
 	} else {
 		p.hasIgnoredProbe.Store(true)
 	}

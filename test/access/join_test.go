@@ -163,7 +163,7 @@ func TestJoinedWorkerRenewsItsCertificateUntilItIsRemoved(t *testing.T) {
 	require.ErrorContains(t, err, "was removed")
 	f.run(join+" --no-start", token.path, address, t.TempDir())
 	_, err = worker.Register(t.Context(), member, nil)
-	require.ErrorContains(t, err, "belongs to another machine")
+	require.ErrorContains(t, err, "is revoked")
 }
 
 func TestWorkerNamedOperatorDoesNotBlockThatCredentialsRevocation(t *testing.T) {

@@ -107,6 +107,7 @@ func (l *leader) advance(log consensus.Log) {
 	}
 	s.proposeClusterVersion()
 	s.proposeCommands()
+	s.proposeRevocations()
 	if l.state.IsRecovering() {
 		s.advanceRecovery()
 		return

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// replacementDelay is how long a worker must be absent before a join takes its name. It outlasts a restart.
+	// replacementDelay is how long a worker must be absent before a join takes its name, or an ephemeral one is unregistered. It outlasts a restart.
 	replacementDelay = 10 * time.Second
 	// maxAbsenceCheckGap exceeds the time between two attempts of one join.
 	maxAbsenceCheckGap = 5 * time.Second
@@ -88,6 +88,8 @@ func (l *leader) checkRegistration(register *controlv1.RegisterNode, existing *c
 	case err != nil && existing != nil && !register.GetJoin() && !slices.Equal(existing.GetKeySha256(), register.GetMember().GetKeySha256()):
 		return false, RejectionError{fmt.Errorf("the name %s belongs to another machine, a %s at %s, which has replaced this one: stop this process, or join under another name with an empty --dir",
 			existing.GetName(), existing.GetRole(), existing.GetAddress())}
+	case err != nil && l.isAboutToDepart(l.state.FindAddressHolder(register.GetMember()), now):
+		return false, fmt.Errorf("waiting for the ephemeral worker at this address to leave: %w", err)
 	case err != nil:
 		return false, RejectionError{err}
 	case isReplacement:
@@ -95,6 +97,7 @@ func (l *leader) checkRegistration(register *controlv1.RegisterNode, existing *c
 	case register.GetJoin():
 		return isCurrent, nil
 	}
+	delete(l.identities.absences, register.GetMember().GetName())
 	return isCurrent, l.identities.checkDuplicate(register.GetMember(), existing, caller, now)
 }
 
@@ -119,32 +122,20 @@ func (l *leader) checkKeyReplacement(register *controlv1.RegisterNode, existing 
 
 // checkAbsence returns nil once no router has reported worker for replacementDelay. The caller repeats it meanwhile.
 func (l *leader) checkAbsence(worker *controlv1.Member, now clock.Instant) error {
-	name := worker.GetName()
-	observed, isTracked := l.identities.absences[name]
-	delete(l.identities.absences, name)
-	var hasWitness bool
-	for router := range l.routers {
-		view := l.findRunningView(router, now)
-		if view == nil || controlapi.FindMember(l.getRegistry(), router).GetSite() != worker.GetSite() {
-			continue
-		}
-		if slices.ContainsFunc(view.workers, func(report *controlv1.WorkerReport) bool { return report.GetName() == name }) {
-			return fmt.Errorf("router %s reports that worker %s is running", router, name)
-		}
-		hasWitness = true
-	}
-	switch {
-	case !hasWitness && l.awaitsFirstReports(now):
-		return errReportsPending
-	case !hasWitness:
-		return RejectionError{fmt.Errorf("no router of site %s reports, so worker %s may be running: start one, or run `gulmora node remove %[2]s` first", worker.GetSite(), name)}
-	case !isTracked || now.Sub(observed.checkedAt) > maxAbsenceCheckGap:
-		observed.startedAt = now
-	case now.Sub(observed.startedAt) >= replacementDelay:
+	name, reported := worker.GetName(), l.indexReportedWorkers(worker.GetSite(), now)
+	switch isDead := l.identities.trackAbsence(name, reported != nil && !reported[name], now); {
+	case isDead:
+		delete(l.identities.absences, name)
 		return nil
+	case reported[name]:
+		return fmt.Errorf("a router of site %s reports that worker %s is running", worker.GetSite(), name)
+	case reported != nil:
+		return errAbsenceUnconfirmed
+	case l.awaitsFirstReports(now):
+		return errReportsPending
+	default:
+		return RejectionError{fmt.Errorf("no router of site %s reports, so worker %s may be running: start one, or run `gulmora node remove %[2]s` first", worker.GetSite(), name)}
 	}
-	l.identities.absences[name] = absence{observed.startedAt, now}
-	return errAbsenceUnconfirmed
 }
 
 var errAbsenceUnconfirmed = errors.New("waiting to confirm that the worker of this name is dead")

@@ -155,15 +155,20 @@ func (t transition) revokeCredential(name string) error {
 		return fmt.Errorf("%s is the credential of this command: revoke it with another admin credential", name)
 	}
 	return t.editAccess(func(access *controlv1.Access) error {
-		revoked := controlapi.FindCredential(access, name)
-		generation := t.index
-		if t.GetClusterVersion() >= core.ClusterVersion5 {
-			// A certificate can have the generation of another log under the same authority. No log index exceeds the time in microseconds.
-			generation = max(t.index, uint64(max(t.action.GetTime().AsTime().UnixMicro(), 0)), revoked.GetGeneration()+1)
-		}
-		controlapi.PutCredential(access, &controlv1.Credential{Name: name, Generation: generation, Site: revoked.GetSite(), Expiry: revoked.GetExpiry()})
+		t.raiseGeneration(access, name)
 		return nil
 	})
+}
+
+// raiseGeneration revokes every certificate of the credential called name.
+func (t transition) raiseGeneration(access *controlv1.Access, name string) {
+	revoked := controlapi.FindCredential(access, name)
+	generation := t.index
+	if t.GetClusterVersion() >= core.ClusterVersion5 {
+		// A certificate can have the generation of another log under the same authority. No log index exceeds the time in microseconds.
+		generation = max(t.index, uint64(max(t.action.GetTime().AsTime().UnixMicro(), 0)), revoked.GetGeneration()+1)
+	}
+	controlapi.PutCredential(access, &controlv1.Credential{Name: name, Generation: generation, Site: revoked.GetSite(), Expiry: revoked.GetExpiry()})
 }
 
 // MergeReportedAccess returns this state's keys and credentials with what only the copy of node

@@ -67,7 +67,9 @@ func (t transition) raiseClusterVersion(raise *controlv1.RaiseClusterVersion) er
 			t.snapshot.HasUncheckedKeyLimits = t.HasKeyLimits()
 		}
 	}
+	earlierVersion := t.GetClusterVersion()
 	t.snapshot.StateMachineVersion = version
+	t.revokeEarlierRemovals(earlierVersion)
 	t.stampDesiredState()
 	return nil
 }

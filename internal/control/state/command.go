@@ -56,9 +56,9 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 		}
 		return nil, t.addNodes(operation.AddNodes.GetMembers())
 	case *controlv1.Command_RemoveNode:
-		return nil, t.removeNodes(operation.RemoveNode.GetName())
+		return nil, t.removeAndRevoke(func() error { return t.removeNodes(operation.RemoveNode.GetName()) })
 	case *controlv1.Command_RemoveNodes:
-		return nil, t.applyNodeRemoval(operation.RemoveNodes)
+		return nil, t.removeAndRevoke(func() error { return t.applyNodeRemoval(operation.RemoveNodes) })
 	case *controlv1.Command_DrainNode:
 		return nil, t.drainNodes(operation.DrainNode.GetDrained(), operation.DrainNode.GetName())
 	case *controlv1.Command_DrainNodes:
@@ -66,7 +66,7 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	case *controlv1.Command_DrainSite:
 		return nil, t.drainSite(operation.DrainSite)
 	case *controlv1.Command_RemoveSite:
-		return nil, t.removeSite(operation.RemoveSite.GetName())
+		return nil, t.removeAndRevoke(func() error { return t.removeSite(operation.RemoveSite.GetName()) })
 	case *controlv1.Command_RegisterNode:
 		return nil, t.registerNode(operation.RegisterNode)
 	case *controlv1.Command_CreateKey:

@@ -74,6 +74,7 @@ func (t transition) editRegistry(edit func(*controlv1.Registry) error) error {
 	if len(controlapi.ListMembers(registry, core.RoleControl)) == 0 {
 		return errors.New("the fleet must keep at least one control node")
 	}
+	t.settlePendingRevocations(registry)
 	t.recordRecoveryRemovals(registry)
 	t.markJoiningWorkers(registry)
 	t.recordSiteChanges(registry)

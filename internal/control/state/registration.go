@@ -22,6 +22,8 @@ func (s *State) CheckRegistration(register *controlv1.RegisterNode) (isCurrent b
 	switch {
 	case register.GetLeave():
 		return !isOwner || !existing.GetEphemeral(), nil
+	case member.GetLeaving():
+		return !isOwner || !existing.GetEphemeral() || existing.GetLeaving() || s.GetClusterVersion() < core.ClusterVersion6, nil
 	case existing == nil:
 		err = s.checkNewMember(register)
 	case !isOwner && register.GetReplaced() != nil:
@@ -29,7 +31,7 @@ func (s *State) CheckRegistration(register *controlv1.RegisterNode) (isCurrent b
 	case !isOwner:
 		err = NewNameError(existing)
 	case controlapi.DecodeMember(existing) == controlapi.DecodeMember(member):
-		return true, nil
+		return !existing.GetLeaving() || register.GetJoin(), nil
 	case register.GetJoin():
 		// A join does not prove possession of the private key, so it changes no entry.
 		err = newConflictError(controlapi.DecodeMember(existing))
@@ -66,11 +68,15 @@ func (s *State) isRemovedSite(site string) bool {
 		!slices.ContainsFunc(s.desired.GetRegistry().GetMembers(), func(member *controlv1.Member) bool { return member.GetSite() == site })
 }
 
-func (s *State) checkAddressIsFree(member *controlv1.Member) error {
-	other := find(s.desired.GetRegistry().GetMembers(), func(other *controlv1.Member) bool {
+// FindAddressHolder returns the other node that is registered at member's address, or nil.
+func (s *State) FindAddressHolder(member *controlv1.Member) *controlv1.Member {
+	return find(s.desired.GetRegistry().GetMembers(), func(other *controlv1.Member) bool {
 		return other.GetAddress() == member.GetAddress() && other.GetName() != member.GetName()
 	})
-	if other != nil {
+}
+
+func (s *State) checkAddressIsFree(member *controlv1.Member) error {
+	if other := s.FindAddressHolder(member); other != nil {
 		return fmt.Errorf("node %s has the address %s: choose another, or run `gulmora node remove %[1]s` first", other.GetName(), other.GetAddress())
 	}
 	return nil
@@ -101,6 +107,12 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 		t.recordDeparture(controlapi.FindMember(t.desired.GetRegistry(), member.GetName()))
 		return t.deleteMembers(member.GetName())
 	}
+	if member.GetLeaving() {
+		return t.editRegistry(func(registry *controlv1.Registry) error {
+			controlapi.FindMember(registry, member.GetName()).Leaving = true
+			return nil
+		})
+	}
 	member.Ephemeral = member.GetEphemeral() || t.hasDeparted(member) && !register.GetJoin()
 	// A departure without a key also matches another machine that joins.
 	if departed := t.findDepartedWorker(member); departed != nil && (!register.GetJoin() || len(departed.GetKeySha256()) > 0) {
@@ -115,11 +127,14 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 		if register.GetReplaced() != nil {
 			existing.KeySha256, existing.Ephemeral = member.GetKeySha256(), member.GetEphemeral()
 		}
+		if register.GetReplaced() != nil && !register.GetKeepsMachine() && t.GetClusterVersion() >= core.ClusterVersion6 {
+			t.revokeNode(registry, member.GetName())
+		}
 		// An ephemeral worker may take all of its slots away.
 		if register.GetReplaced() != nil && !register.GetKeepsMachine() && !existing.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
 			existing.MinSlots = existing.GetSlots()
 		}
-		existing.Site, existing.Address, existing.Slots = member.GetSite(), member.GetAddress(), member.GetSlots()
+		existing.Site, existing.Address, existing.Slots, existing.Leaving = member.GetSite(), member.GetAddress(), member.GetSlots(), false
 		undrainEmptySites(registry)
 		return nil
 	})
@@ -159,6 +174,7 @@ func (t transition) applyNodeRemoval(removal *controlv1.RemoveNodes) error {
 	if err := t.removeNodes(known...); err != nil {
 		return err
 	}
+	t.deferRevocations(unknown...)
 	for _, name := range unknown {
 		if !slices.Contains(t.snapshot.GetRemovedNodes(), name) {
 			t.snapshot.RemovedNodes = appendBounded(t.snapshot.GetRemovedNodes(), name, MaxMemberCount)

@@ -155,6 +155,8 @@ func (t transition) applyOperation(entry *controlv1.Entry) (*controlv1.Rollout, 
 		return t.endBake(operation.EndBake)
 	case *controlv1.Entry_RequireCanary:
 		return nil, t.requireCanary(operation.RequireCanary)
+	case *controlv1.Entry_RevokeNodes:
+		return nil, t.completeRevocations(operation.RevokeNodes)
 	case *controlv1.Entry_CompleteJoin:
 		return nil, t.completeJoin(operation.CompleteJoin)
 	case *controlv1.Entry_FinishRecovery:

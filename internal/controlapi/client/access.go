@@ -43,3 +43,9 @@ func (c *Client) ReportRevocations(ctx context.Context, revocations *controlv1.A
 	})
 	return err
 }
+
+// ListPendingRevocations returns the removed nodes whose certificates are still valid, because they may vote.
+func (c *Client) ListPendingRevocations(ctx context.Context) ([]string, error) {
+	response, err := callOperator(ctx, c, 0, controlv1connect.OperatorServiceClient.GetAccess, &controlv1.GetAccessRequest{})
+	return response.GetPendingRevocations(), err
+}

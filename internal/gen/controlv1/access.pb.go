@@ -235,6 +235,7 @@ func (x *ApiKey) GetMaxStreams() int64 {
 }
 
 // Credential describes the operator certificates, or the join token, of one name.
+// With a name from core.NodeName.GetCredentialName, it revokes the certificates of a node.
 type Credential struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -656,6 +656,8 @@ type Member struct {
 	KeySha256 []byte `protobuf:"bytes,40,opt,name=key_sha256,json=keySha256,proto3" json:"key_sha256,omitempty"`
 	// The worker leaves the registry when it stops cleanly.
 	Ephemeral bool `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	// The ephemeral worker is shutting down, and the gate ignores it. False below cluster version 6.
+	Leaving bool `protobuf:"varint,91,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The slots of the dead worker that this one replaced, which it cannot lower. 0 below cluster version 5.
 	MinSlots int64 `protobuf:"varint,100,opt,name=min_slots,json=minSlots,proto3" json:"min_slots,omitempty"`
 	// The worker runs a reference engine and serves nothing. The gate ignores it.
@@ -753,6 +755,13 @@ func (x *Member) GetKeySha256() []byte {
 func (x *Member) GetEphemeral() bool {
 	if x != nil {
 		return x.Ephemeral
+	}
+	return false
+}
+
+func (x *Member) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
@@ -943,7 +952,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\alineage\x18\x8d\x01 \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x1a?\n" +
 	"\x11NameBindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa0\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xba\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -954,7 +963,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\ajoining\x18\f \x01(\bR\ajoining\x12\x1d\n" +
 	"\n" +
 	"key_sha256\x18( \x01(\fR\tkeySha256\x12\x1c\n" +
-	"\tephemeral\x18Z \x01(\bR\tephemeral\x12\x1b\n" +
+	"\tephemeral\x18Z \x01(\bR\tephemeral\x12\x18\n" +
+	"\aleaving\x18[ \x01(\bR\aleaving\x12\x1b\n" +
 	"\tmin_slots\x18d \x01(\x03R\bminSlots\x12\x1c\n" +
 	"\treference\x18< \x01(\bR\treference\"d\n" +
 	"\x0eRemovedVersion\x125\n" +

@@ -50,6 +50,7 @@ type Entry struct {
 	//	*Entry_UpdateSwaps
 	//	*Entry_UpdateReferences
 	//	*Entry_RequireCanary
+	//	*Entry_RevokeNodes
 	//	*Entry_SetWithdrawnSites
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -267,6 +268,15 @@ func (x *Entry) GetRequireCanary() *RequireCanary {
 	return nil
 }
 
+func (x *Entry) GetRevokeNodes() *RevokeNodes {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_RevokeNodes); ok {
+			return x.RevokeNodes
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetSetWithdrawnSites() *SetWithdrawnSites {
 	if x != nil {
 		if x, ok := x.Operation.(*Entry_SetWithdrawnSites); ok {
@@ -348,6 +358,10 @@ type Entry_RequireCanary struct {
 	RequireCanary *RequireCanary `protobuf:"bytes,160,opt,name=require_canary,json=requireCanary,proto3,oneof"`
 }
 
+type Entry_RevokeNodes struct {
+	RevokeNodes *RevokeNodes `protobuf:"bytes,90,opt,name=revoke_nodes,json=revokeNodes,proto3,oneof"`
+}
+
 type Entry_SetWithdrawnSites struct {
 	SetWithdrawnSites *SetWithdrawnSites `protobuf:"bytes,80,opt,name=set_withdrawn_sites,json=setWithdrawnSites,proto3,oneof"`
 }
@@ -385,6 +399,8 @@ func (*Entry_UpdateSwaps) isEntry_Operation() {}
 func (*Entry_UpdateReferences) isEntry_Operation() {}
 
 func (*Entry_RequireCanary) isEntry_Operation() {}
+
+func (*Entry_RevokeNodes) isEntry_Operation() {}
 
 func (*Entry_SetWithdrawnSites) isEntry_Operation() {}
 
@@ -953,6 +969,51 @@ func (x *EndBake) GetInconclusive() bool {
 	return false
 }
 
+// RevokeNodes ends the certificates of those nodes of Snapshot.pending_revocations that no longer vote. It needs cluster version 6.
+type RevokeNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeNodes) Reset() {
+	*x = RevokeNodes{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeNodes) ProtoMessage() {}
+
+func (x *RevokeNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeNodes.ProtoReflect.Descriptor instead.
+func (*RevokeNodes) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RevokeNodes) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // RequireCanary sets Rollout.requires_canary. It needs cluster version 5.
 type RequireCanary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1024,7 @@ type RequireCanary struct {
 
 func (x *RequireCanary) Reset() {
 	*x = RequireCanary{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1036,7 @@ func (x *RequireCanary) String() string {
 func (*RequireCanary) ProtoMessage() {}
 
 func (x *RequireCanary) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[10]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1049,7 @@ func (x *RequireCanary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequireCanary.ProtoReflect.Descriptor instead.
 func (*RequireCanary) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RequireCanary) GetRolloutId() uint64 {
@@ -1009,7 +1070,7 @@ type SetWithdrawnSites struct {
 
 func (x *SetWithdrawnSites) Reset() {
 	*x = SetWithdrawnSites{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1082,7 @@ func (x *SetWithdrawnSites) String() string {
 func (*SetWithdrawnSites) ProtoMessage() {}
 
 func (x *SetWithdrawnSites) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[11]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1095,7 @@ func (x *SetWithdrawnSites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWithdrawnSites.ProtoReflect.Descriptor instead.
 func (*SetWithdrawnSites) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetWithdrawnSites) GetRolloutId() uint64 {
@@ -1061,7 +1122,7 @@ type CompleteJoin struct {
 
 func (x *CompleteJoin) Reset() {
 	*x = CompleteJoin{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1134,7 @@ func (x *CompleteJoin) String() string {
 func (*CompleteJoin) ProtoMessage() {}
 
 func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[12]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1147,7 @@ func (x *CompleteJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteJoin.ProtoReflect.Descriptor instead.
 func (*CompleteJoin) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompleteJoin) GetWorkers() []string {
@@ -1106,7 +1167,7 @@ type Preload struct {
 
 func (x *Preload) Reset() {
 	*x = Preload{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1179,7 @@ func (x *Preload) String() string {
 func (*Preload) ProtoMessage() {}
 
 func (x *Preload) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[13]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1192,7 @@ func (x *Preload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preload.ProtoReflect.Descriptor instead.
 func (*Preload) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Preload) GetRolloutId() uint64 {
@@ -1159,7 +1220,7 @@ type FinishRecovery struct {
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1232,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[14]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1245,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinishRecovery) GetRecoveryIndex() uint64 {
@@ -1234,7 +1295,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1307,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1320,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -1309,6 +1370,8 @@ type Snapshot struct {
 	DepartedWorkers []*Member `protobuf:"bytes,101,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
 	// Member.key_sha256 of the latest workers that were replaced or removed at cluster version 5 or later. Oldest first.
 	FormerKeys [][]byte `protobuf:"bytes,130,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	// The removed nodes whose certificates stay valid until RevokeNodes, because they may still vote. Sorted. Empty below cluster version 6.
+	PendingRevocations []string `protobuf:"bytes,91,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
 	// By site, the last entry that changed its members or its drain. Registry.log_index applies to an absent site, as below cluster version 5.
 	SiteChangeIndexes map[string]uint64 `protobuf:"bytes,160,rep,name=site_change_indexes,json=siteChangeIndexes,proto3" json:"site_change_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The sites that were removed during or after a recovery, whose nodes removed_nodes may therefore lack. Sorted. Empty below cluster version 5.
@@ -1321,7 +1384,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1396,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1409,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetStateMachineVersion() uint32 {
@@ -1454,6 +1517,13 @@ func (x *Snapshot) GetFormerKeys() [][]byte {
 	return nil
 }
 
+func (x *Snapshot) GetPendingRevocations() []string {
+	if x != nil {
+		return x.PendingRevocations
+	}
+	return nil
+}
+
 func (x *Snapshot) GetSiteChangeIndexes() map[string]uint64 {
 	if x != nil {
 		return x.SiteChangeIndexes
@@ -1494,7 +1564,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1576,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1589,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holder) GetRenewal() *Renewal {
@@ -1576,7 +1646,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1658,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1671,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommandResult) GetIdempotencyKey() string {
@@ -1656,7 +1726,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1738,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1751,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recovery) GetLogIndex() uint64 {
@@ -1772,7 +1842,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xd5\v\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x9b\f\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
@@ -1794,7 +1864,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimit\x12D\n" +
 	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwaps\x12S\n" +
 	"\x11update_references\x18o \x01(\v2$.gulmora.control.v1.UpdateReferencesH\x00R\x10updateReferences\x12K\n" +
-	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanary\x12W\n" +
+	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanary\x12D\n" +
+	"\frevoke_nodes\x18Z \x01(\v2\x1f.gulmora.control.v1.RevokeNodesH\x00R\vrevokeNodes\x12W\n" +
 	"\x13set_withdrawn_sites\x18P \x01(\v2%.gulmora.control.v1.SetWithdrawnSitesH\x00R\x11setWithdrawnSitesB\v\n" +
 	"\toperation\"\xc4\x01\n" +
 	"\vRenewLeases\x127\n" +
@@ -1843,7 +1914,9 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12<\n" +
 	"\bevidence\x18\x04 \x01(\v2 .gulmora.control.v1.BakeEvidenceR\bevidence\x12\"\n" +
-	"\finconclusive\x18\x05 \x01(\bR\finconclusive\".\n" +
+	"\finconclusive\x18\x05 \x01(\bR\finconclusive\"#\n" +
+	"\vRevokeNodes\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\".\n" +
 	"\rRequireCanary\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\"H\n" +
@@ -1870,7 +1943,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xa6\t\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xd7\t\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1888,7 +1961,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x18has_unchecked_key_limits\x18d \x01(\bR\x15hasUncheckedKeyLimits\x12E\n" +
 	"\x10departed_workers\x18e \x03(\v2\x1a.gulmora.control.v1.MemberR\x0fdepartedWorkers\x12 \n" +
 	"\vformer_keys\x18\x82\x01 \x03(\fR\n" +
-	"formerKeys\x12d\n" +
+	"formerKeys\x12/\n" +
+	"\x13pending_revocations\x18[ \x03(\tR\x12pendingRevocations\x12d\n" +
 	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x12$\n" +
 	"\rremoved_sites\x18\x8d\x01 \x03(\tR\fremovedSites\x12T\n" +
 	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Snapshot.NameBindingsEntryR\fnameBindings\x1aD\n" +
@@ -1938,7 +2012,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
@@ -1950,86 +2024,88 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Activate)(nil),              // 7: gulmora.control.v1.Activate
 	(*AssignWorkers)(nil),         // 8: gulmora.control.v1.AssignWorkers
 	(*EndBake)(nil),               // 9: gulmora.control.v1.EndBake
-	(*RequireCanary)(nil),         // 10: gulmora.control.v1.RequireCanary
-	(*SetWithdrawnSites)(nil),     // 11: gulmora.control.v1.SetWithdrawnSites
-	(*CompleteJoin)(nil),          // 12: gulmora.control.v1.CompleteJoin
-	(*Preload)(nil),               // 13: gulmora.control.v1.Preload
-	(*FinishRecovery)(nil),        // 14: gulmora.control.v1.FinishRecovery
-	(*RaiseClusterVersion)(nil),   // 15: gulmora.control.v1.RaiseClusterVersion
-	(*Snapshot)(nil),              // 16: gulmora.control.v1.Snapshot
-	(*Holder)(nil),                // 17: gulmora.control.v1.Holder
-	(*CommandResult)(nil),         // 18: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),              // 19: gulmora.control.v1.Recovery
-	nil,                           // 20: gulmora.control.v1.AssignWorkers.ChangesEntry
-	nil,                           // 21: gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	nil,                           // 22: gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	nil,                           // 23: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	nil,                           // 24: gulmora.control.v1.Snapshot.NameBindingsEntry
-	(*Action)(nil),                // 25: gulmora.control.v1.Action
-	(*Command)(nil),               // 26: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),           // 27: gulmora.control.v1.UpdateSwaps
-	(*UpdateReferences)(nil),      // 28: gulmora.control.v1.UpdateReferences
-	(*Renewal)(nil),               // 29: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 31: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 32: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 33: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 34: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 35: gulmora.control.v1.Change
-	(*Member)(nil),                // 36: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 37: gulmora.control.v1.EpochRecord
-	(*Registry)(nil),              // 38: gulmora.control.v1.Registry
+	(*RevokeNodes)(nil),           // 10: gulmora.control.v1.RevokeNodes
+	(*RequireCanary)(nil),         // 11: gulmora.control.v1.RequireCanary
+	(*SetWithdrawnSites)(nil),     // 12: gulmora.control.v1.SetWithdrawnSites
+	(*CompleteJoin)(nil),          // 13: gulmora.control.v1.CompleteJoin
+	(*Preload)(nil),               // 14: gulmora.control.v1.Preload
+	(*FinishRecovery)(nil),        // 15: gulmora.control.v1.FinishRecovery
+	(*RaiseClusterVersion)(nil),   // 16: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),              // 17: gulmora.control.v1.Snapshot
+	(*Holder)(nil),                // 18: gulmora.control.v1.Holder
+	(*CommandResult)(nil),         // 19: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),              // 20: gulmora.control.v1.Recovery
+	nil,                           // 21: gulmora.control.v1.AssignWorkers.ChangesEntry
+	nil,                           // 22: gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	nil,                           // 23: gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	nil,                           // 24: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	nil,                           // 25: gulmora.control.v1.Snapshot.NameBindingsEntry
+	(*Action)(nil),                // 26: gulmora.control.v1.Action
+	(*Command)(nil),               // 27: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 28: gulmora.control.v1.UpdateSwaps
+	(*UpdateReferences)(nil),      // 29: gulmora.control.v1.UpdateReferences
+	(*Renewal)(nil),               // 30: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 32: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 33: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 34: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 35: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 36: gulmora.control.v1.Change
+	(*Member)(nil),                // 37: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 38: gulmora.control.v1.EpochRecord
+	(*Registry)(nil),              // 39: gulmora.control.v1.Registry
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	25, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	26, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	26, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	27, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
 	5,  // 5: gulmora.control.v1.Entry.begin_early_activation:type_name -> gulmora.control.v1.BeginEarlyActivation
 	6,  // 6: gulmora.control.v1.Entry.cancel_early_activation:type_name -> gulmora.control.v1.CancelEarlyActivation
 	7,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
-	13, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
-	14, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
+	14, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
+	15, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
 	8,  // 10: gulmora.control.v1.Entry.assign_workers:type_name -> gulmora.control.v1.AssignWorkers
 	9,  // 11: gulmora.control.v1.Entry.end_bake:type_name -> gulmora.control.v1.EndBake
-	12, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
-	15, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
+	13, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
+	16, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	27, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
-	28, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
-	10, // 17: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
-	11, // 18: gulmora.control.v1.Entry.set_withdrawn_sites:type_name -> gulmora.control.v1.SetWithdrawnSites
-	29, // 19: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	30, // 20: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	30, // 21: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	30, // 22: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	20, // 23: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	31, // 24: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	32, // 25: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	21, // 26: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	22, // 27: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	33, // 28: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	17, // 29: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	34, // 30: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	18, // 31: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	30, // 32: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	19, // 33: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	30, // 34: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	35, // 35: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	36, // 36: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	23, // 37: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	24, // 38: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
-	29, // 39: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	30, // 40: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	37, // 41: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	33, // 42: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
-	38, // 43: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	28, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	29, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
+	11, // 17: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
+	10, // 18: gulmora.control.v1.Entry.revoke_nodes:type_name -> gulmora.control.v1.RevokeNodes
+	12, // 19: gulmora.control.v1.Entry.set_withdrawn_sites:type_name -> gulmora.control.v1.SetWithdrawnSites
+	30, // 20: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	31, // 21: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	31, // 22: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	31, // 23: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	21, // 24: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	32, // 25: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	33, // 26: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	22, // 27: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	23, // 28: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	34, // 29: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	18, // 30: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	35, // 31: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	19, // 32: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	31, // 33: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	20, // 34: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	31, // 35: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	36, // 36: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	37, // 37: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	24, // 38: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	25, // 39: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
+	30, // 40: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	31, // 41: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	38, // 42: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	34, // 43: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
+	39, // 44: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -2063,6 +2139,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_UpdateSwaps)(nil),
 		(*Entry_UpdateReferences)(nil),
 		(*Entry_RequireCanary)(nil),
+		(*Entry_RevokeNodes)(nil),
 		(*Entry_SetWithdrawnSites)(nil),
 	}
 	type x struct{}
@@ -2071,7 +2148,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -720,7 +720,9 @@ type RegisterRequest struct {
 	// The PKIX public key that replaces public_key, after a response with needs_new_key.
 	NewPublicKey []byte `protobuf:"bytes,93,opt,name=new_public_key,json=newPublicKey,proto3" json:"new_public_key,omitempty"`
 	// Set by the control node: the issuer's name, as DER, in the certificate of a worker that has joined.
-	Issuer        []byte `protobuf:"bytes,94,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Issuer []byte `protobuf:"bytes,94,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Set by the control node: the generation of the certificate of a worker that has joined, which a renewal keeps.
+	Generation    uint64 `protobuf:"varint,95,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +813,13 @@ func (x *RegisterRequest) GetIssuer() []byte {
 	return nil
 }
 
+func (x *RegisterRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // RegisterResponse is empty unless the request has a public key.
 type RegisterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -818,7 +827,7 @@ type RegisterResponse struct {
 	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Authorities []byte `protobuf:"bytes,2,opt,name=authorities,proto3" json:"authorities,omitempty"`
 	Ephemeral   bool   `protobuf:"varint,90,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
-	// There is no certificate, because the issuer has changed, and signs no key that the earlier one has signed.
+	// There is no certificate, because the key is that of a removed worker, or the issuer has changed, and signs no key that the earlier one has signed.
 	NeedsNewKey   bool `protobuf:"varint,91,opt,name=needs_new_key,json=needsNewKey,proto3" json:"needs_new_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1042,7 +1051,7 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12,\n" +
-	"\x12is_release_delayed\x18\x14 \x01(\bR\x10isReleaseDelayed\"\x9c\x02\n" +
+	"\x12is_release_delayed\x18\x14 \x01(\bR\x10isReleaseDelayed\"\xbc\x02\n" +
 	"\x0fRegisterRequest\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1052,7 +1061,10 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x05leave\x18[ \x01(\bR\x05leave\x12*\n" +
 	"\x11has_other_process\x18\\ \x01(\bR\x0fhasOtherProcess\x12$\n" +
 	"\x0enew_public_key\x18] \x01(\fR\fnewPublicKey\x12\x16\n" +
-	"\x06issuer\x18^ \x01(\fR\x06issuer\"\x98\x01\n" +
+	"\x06issuer\x18^ \x01(\fR\x06issuer\x12\x1e\n" +
+	"\n" +
+	"generation\x18_ \x01(\x04R\n" +
+	"generation\"\x98\x01\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\vauthorities\x18\x02 \x01(\fR\vauthorities\x12\x1c\n" +

@@ -1246,10 +1246,12 @@ func (*GetAccessRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetAccessResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Access        *Access                `protobuf:"bytes,1,opt,name=access,proto3" json:"access,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Access *Access                `protobuf:"bytes,1,opt,name=access,proto3" json:"access,omitempty"`
+	// Snapshot.pending_revocations.
+	PendingRevocations []string `protobuf:"bytes,90,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetAccessResponse) Reset() {
@@ -1285,6 +1287,13 @@ func (*GetAccessResponse) Descriptor() ([]byte, []int) {
 func (x *GetAccessResponse) GetAccess() *Access {
 	if x != nil {
 		return x.Access
+	}
+	return nil
+}
+
+func (x *GetAccessResponse) GetPendingRevocations() []string {
+	if x != nil {
+		return x.PendingRevocations
 	}
 	return nil
 }
@@ -1512,9 +1521,10 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0f_relative_speedB\f\n" +
 	"\n" +
 	"_has_lease\"\x12\n" +
-	"\x10GetAccessRequest\"G\n" +
+	"\x10GetAccessRequest\"x\n" +
 	"\x11GetAccessResponse\x122\n" +
-	"\x06access\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\"\x13\n" +
+	"\x06access\x18\x01 \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\x12/\n" +
+	"\x13pending_revocations\x18Z \x03(\tR\x12pendingRevocations\"\x13\n" +
 	"\x11GetChangesRequest\"J\n" +
 	"\x12GetChangesResponse\x124\n" +
 	"\achanges\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges*\xa3\x01\n" +

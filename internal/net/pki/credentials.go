@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,8 @@ type Credentials struct {
 	identity    Identity // Fixed by the first load.
 	getMaterial func() material
 	revocations atomic.Pointer[Revocations]
+	// connections maps a weak.Pointer[tls.Conn] to the Identity of its peer.
+	connections sync.Map
 }
 
 type material struct {
@@ -133,7 +136,7 @@ func (c *Credentials) parseMaterial(contents [][]byte) (material, error) {
 	}
 	if c.identity == (Identity{}) {
 		c.identity = identity
-	} else if identity != c.identity {
+	} else if !identity.HasSameHolder(c.identity) {
 		return material{}, fmt.Errorf("the new certificate is for %s, expected %s", identity, c.identity)
 	}
 	return material{keyPair: keyPair, authorities: authorities, roots: parseRoots(contents[0]), expiry: computeExpiry(chains)}, nil

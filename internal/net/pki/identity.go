@@ -5,6 +5,7 @@ package pki
 import (
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"fmt"
 	"slices"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 
 // Identity is what a certificate says about its holder. The subject holds it:
 // Name is the common name, Role the organizational unit, Site the locality and
-// Generation the serial number attribute.
+// Generation the attribute serialNumber, or dnQualifier for a node.
 type Identity struct {
 	Name core.NodeName
 	Role core.Role
@@ -24,7 +25,7 @@ type Identity struct {
 	Generation uint64
 }
 
-// IdentityOf returns the Identity that member's certificate has.
+// IdentityOf returns the Identity that member's certificate has, without the generation.
 func IdentityOf(member core.Member) Identity {
 	return Identity{Name: member.Name, Role: member.Role, Site: member.Site}
 }
@@ -39,9 +40,12 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if len(subject.Locality) == 1 {
 		identity.Site = core.SiteName(subject.Locality[0])
 	}
-	if subject.SerialNumber != "" {
+	for _, attribute := range subject.Names {
+		if !attribute.Type.Equal(identity.getGenerationAttribute()) {
+			continue
+		}
 		var err error
-		if identity.Generation, err = strconv.ParseUint(subject.SerialNumber, 10, 64); err != nil {
+		if identity.Generation, err = strconv.ParseUint(fmt.Sprint(attribute.Value), 10, 64); err != nil {
 			return Identity{}, fmt.Errorf("generation of %s: %w", identity, err)
 		}
 	}
@@ -58,6 +62,12 @@ func ReadIdentity(files Files) (Identity, error) {
 		return Identity{}, err
 	}
 	return ParseIdentity(chain[0])
+}
+
+// HasSameHolder reports whether other differs at most in its generation.
+func (i Identity) HasSameHolder(other Identity) bool {
+	i.Generation = other.Generation
+	return i == other
 }
 
 // String returns the role and the name.
@@ -80,7 +90,20 @@ func (i Identity) buildSubject() pkix.Name {
 		subject.Locality = []string{string(i.Site)}
 	}
 	if i.Generation != 0 {
-		subject.SerialNumber = strconv.FormatUint(i.Generation, 10)
+		subject.ExtraNames = []pkix.AttributeTypeAndValue{{Type: i.getGenerationAttribute(), Value: strconv.FormatUint(i.Generation, 10)}}
 	}
 	return subject
+}
+
+var (
+	serialNumberAttribute = asn1.ObjectIdentifier{2, 5, 4, 5}
+	dnQualifierAttribute  = asn1.ObjectIdentifier{2, 5, 4, 46}
+)
+
+// getGenerationAttribute differs for a node, because one of cluster version 5 does not start with a serialNumber.
+func (i Identity) getGenerationAttribute() asn1.ObjectIdentifier {
+	if i.Role.IsNode() {
+		return dnQualifierAttribute
+	}
+	return serialNumberAttribute
 }

@@ -74,7 +74,7 @@ func parseAddressMap(contents [][]byte) (map[string]string, error) {
 }
 
 // Dial connects to member with one of the ALPN protocols, and checks that the
-// peer's certificate has member's name and role. ctx bounds only the handshake.
+// peer's certificate has member's name and role, and is not revoked. ctx bounds only the handshake.
 func (d *Dialer) Dial(ctx context.Context, member core.Member, protocols ...string) (*Conn, error) {
 	return d.dialMember(ctx, member, protocols, wrapSocket)
 }
@@ -106,6 +106,11 @@ func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocols [
 	}
 	connection, socket, err := d.dialTLS(ctx, d.mapAddress(member.Address), config, wrap)
 	if err != nil {
+		return nil, fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, err)
+	}
+	d.credentials.CloseOnRevocation(connection, peer)
+	if err := d.credentials.CheckRevocation(peer); err != nil {
+		_ = socket.Close()
 		return nil, fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, err)
 	}
 	selectCongestionControl(socket, d.credentials.Identity(), peer)

@@ -60,7 +60,11 @@ func (s *Server) HandleHTTP(pattern string, roles []core.Role, handler http.Hand
 		peer, err := s.authorizePeer(request.TLS, roles)
 		if err != nil {
 			s.logger.Warn("request refused", "path", request.URL.Path, "error", err)
-			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodePermissionDenied, err))
+			code := connect.CodePermissionDenied
+			if peer.Role == core.RoleControl && errors.Is(err, pki.ErrRevoked) {
+				code = connect.CodeUnavailable // The node may be forwarding a call, whose sender must try another.
+			}
+			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, err))
 			return
 		}
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerContextKey{}, httpPeer{peer, request.TLS.PeerCertificates[0]})))
@@ -150,10 +154,14 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, protocols
 		return
 	}
 	state := connection.ConnectionState()
+	handler, isRawProtocol := s.protocols[state.NegotiatedProtocol]
 	if peer, err := pki.ParseIdentity(state.PeerCertificates[0]); err == nil {
 		selectCongestionControl(socket, s.credentials.Identity(), peer)
+		// An operator's HTTP connection stays open, so that its requests get the reason.
+		if isRawProtocol || peer.Role.IsNode() {
+			s.credentials.CloseOnRevocation(connection, peer)
+		}
 	}
-	handler, isRawProtocol := s.protocols[state.NegotiatedProtocol]
 	if !isRawProtocol {
 		httpListener.Deliver(connection)
 		return

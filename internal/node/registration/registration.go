@@ -28,6 +28,10 @@ const (
 	// recoveryInterval limits the calls during a recovery, and is shorter than one at the default lease TTL.
 	recoveryInterval     = 5 * time.Second
 	registryPollInterval = 100 * time.Millisecond
+	// entryCheckInterval is how soon an ephemeral worker returns if the leader has taken it for dead, as after a pause or a partition.
+	entryCheckInterval = 2 * time.Second
+	// announcementDelay lets an idle worker leave in one change of the registry.
+	announcementDelay = time.Second
 	// leaveTimeout covers an election.
 	leaveTimeout = 10 * time.Second
 	// ephemeralMarkerFile exists in the data directory of an ephemeral worker. A control group that
@@ -46,17 +50,22 @@ type registrar struct {
 }
 
 // Maintain keeps member registered while serve runs, and returns serve's result.
-// An ephemeral worker then leaves the registry, unless serve has failed.
+// An ephemeral worker leaves the gate when ctx ends, and the registry when serve succeeds.
 func Maintain(ctx context.Context, self *node.Node, member core.Member, serve func() error) error {
 	r := &registrar{self: self, member: member, mayBeEphemeral: self.Credentials.IsJoined()}
-	renewalContext, cancel := context.WithCancel(ctx)
+	renewalContext, cancelRenewal := context.WithCancel(ctx)
+	serveContext, cancelAnnouncement := context.WithCancel(context.WithoutCancel(ctx))
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		r.renewPeriodically(renewalContext)
+		if r.mayBeEphemeral {
+			r.announceShutdown(serveContext)
+		}
 	}()
 	err := serve()
-	cancel()
+	cancelAnnouncement()
+	cancelRenewal()
 	<-stopped
 	if err == nil && r.mayBeEphemeral {
 		r.leave(context.WithoutCancel(ctx))
@@ -100,10 +109,18 @@ func (r *registrar) waitForRenewal(ctx context.Context) (mayBeLost bool) {
 	r.hasSeenEntry = true
 	ctx, cancel := context.WithTimeout(ctx, backoff.Jitter(min(renewalInterval, max(time.Until(r.self.Credentials.Expiry())/4, time.Second))))
 	defer cancel()
+	var entryChecks <-chan time.Time
+	if r.mayBeEphemeral {
+		entryChecks = time.Tick(entryCheckInterval)
+	}
 	for {
 		select {
 		case <-ctx.Done():
 			return false
+		case <-entryChecks:
+			if !r.self.IsRegisteredAs(r.member) || r.self.IsLeaving() {
+				return true
+			}
 		case <-r.self.Recovering:
 			if r.self.WasRegisteredAs(r.member) {
 				_ = backoff.Sleep(ctx, backoff.Jitter(recoveryInterval))
@@ -127,9 +144,10 @@ func (r *registrar) logFailure(err error) {
 }
 
 func (r *registrar) sendRequest(ctx context.Context, request *controlv1.RegisterRequest) (response *controlv1.RegisterResponse, err error) {
+	isLeaving := request.GetMember().GetLeaving()
 	request.Member, request.Incarnation = controlapi.EncodeMembers([]core.Member{r.member})[0], uint64(r.self.Incarnation)
 	_, markerErr := os.Stat(r.getMarkerPath())
-	request.Member.Ephemeral = markerErr == nil
+	request.Member.Ephemeral, request.Member.Leaving = markerErr == nil, isLeaving
 	err = r.self.CallControl(func(control *client.Client) error {
 		response, err = control.SendRegistration(ctx, request)
 		return err
@@ -179,10 +197,20 @@ func (r *registrar) replaceKey(ctx context.Context) error {
 	return r.self.Config.TLS.SaveCertificate(response.GetCertificate(), response.GetAuthorities())
 }
 
+// announceShutdown keeps a worker that waits for its open streams from blocking a commit meanwhile.
+func (r *registrar) announceShutdown(ctx context.Context) {
+	if backoff.Sleep(ctx, announcementDelay) != nil {
+		return
+	}
+	if _, err := r.sendRequest(ctx, &controlv1.RegisterRequest{Member: &controlv1.Member{Leaving: true}}); err != nil && ctx.Err() == nil {
+		r.self.Logger.Warn("shutdown not announced", "error", err)
+	}
+}
+
 func (r *registrar) leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	if _, err := r.sendRequest(ctx, &controlv1.RegisterRequest{Leave: true}); err != nil {
-		r.self.Logger.Warn("cannot leave the registry: an ephemeral worker now needs `gulmora node remove`", "error", err)
+		r.self.Logger.Warn("cannot leave the registry: the leader unregisters an ephemeral worker once it finds it dead", "error", err)
 	}
 }

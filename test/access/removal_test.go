@@ -1,0 +1,112 @@
+package access_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/provision"
+)
+
+// copyDialer returns a dialer with the present files of the provisioned node called name.
+func (f fleet) copyDialer(name core.NodeName) *transport.Dialer {
+	directory := f.t.TempDir()
+	require.NoError(f.t, os.CopyFS(directory, os.DirFS(filepath.Join(provision.GetNodeDirectory(f.File.FleetDirectory, name), "tls"))))
+	credentials, err := pki.Load(pki.FilesIn(directory))
+	require.NoError(f.t, err)
+	dialer, err := transport.NewDialer(credentials, transport.NetworkConfig{})
+	require.NoError(f.t, err)
+	f.t.Cleanup(dialer.Close)
+	return dialer
+}
+
+// checkHealthOfAll calls every node that the lab started, other than excluded. expectedError is empty for success.
+func (f fleet) checkHealthOfAll(dialer *transport.Dialer, excluded core.NodeName, expectedError string) {
+	f.t.Helper()
+	for _, node := range f.File.Nodes {
+		if node.Name == excluded {
+			continue
+		}
+		f.waitUntil(func(collect *assert.CollectT) {
+			client, baseURL := dialer.HTTPClient(node.Member)
+			if _, err := transport.FetchBody(f.t.Context(), client, baseURL+"/healthz"); expectedError == "" {
+				assert.NoError(collect, err, node.Name)
+			} else {
+				assert.ErrorContains(collect, err, expectedError, node.Name)
+			}
+		})
+	}
+}
+
+// A control node's certificate is the one that every role admits.
+func TestRemovedNodeIsRefusedEverywhereAlsoAfterItsNameReturns(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 3)
+	removed := f.File.MembersWithRole(core.RoleControl)[2]
+	earlier := f.copyDialer(removed.Name)
+	f.checkHealthOfAll(earlier, removed.Name, "")
+	f.run("node remove %s --accept-outage", removed.Name)
+	f.checkHealthOfAll(earlier, removed.Name, "is revoked")
+	require.NotContains(t, f.run("certificate list"), removed.Name)
+
+	f.run("node add %s --role control --site %s --address %s", removed.Name, removed.Site, nodetest.ReserveAddresses(t, 1)[0])
+	f.run("certificate renew")
+	f.checkHealthOfAll(f.copyDialer(removed.Name), removed.Name, "")
+	f.checkHealthOfAll(earlier, removed.Name, "is revoked")
+}
+
+func TestRemovedWorkerJoinsAgainWithANewKeyAndServes(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	token, directory, address := f.createToken("1h"), t.TempDir(), nodetest.ReserveAddresses(t, 1)[0]
+	const join = "join --token-file %s --name joined --address %s --dir %s"
+	f.run(join+" --no-start", token.path, address, directory)
+	keyPath := pki.FilesIn(filepath.Join(directory, "tls")).Key
+	earlierKey, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	f.run("node remove joined")
+	require.NoError(t, os.Remove(filepath.Join(directory, provision.ConfigFile)), "a directory with this file is not joined again")
+
+	f.run(join+" --no-start", token.path, address, directory)
+	key, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	require.NotEqual(t, earlierKey, key)
+	// The second start uses the certificate that the first has renewed.
+	for range 2 {
+		stop := f.start("worker --config %s", filepath.Join(directory, provision.ConfigFile))
+		f.waitForNode(`joined .*initial ready`)
+		stop()
+	}
+}
+
+func TestEphemeralWorkerThatDiesIsUnregisteredAndOneThatWasPausedReturns(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	token, addresses := f.createToken("1h"), nodetest.ReserveAddresses(t, 2)
+	var processes []*os.Process
+	for index, name := range []string{"killed", "paused"} {
+		worker := f.NewCommand(t.Context(), "join", "--ephemeral", "--token-file", token.path, "--name", name, "--address", addresses[index], "--dir", t.TempDir())
+		require.NoError(t, worker.Start())
+		t.Cleanup(func() { _ = worker.Wait() })
+		processes = append(processes, worker.Process)
+		f.waitForNode(name + ` .*initial ready`)
+	}
+	f.run("model push %s --name v2", f.generateWeights())
+	require.NoError(t, processes[0].Kill())
+	require.NoError(t, processes[1].Signal(syscall.SIGSTOP))
+	f.waitForNode(`killed .*unreachable`)
+
+	f.run("join --ephemeral --no-start --token-file %s --name successor --address %s --dir %s", token.path, addresses[0], t.TempDir())
+	f.run("rollout start v2 --deadline 1m")
+	require.NotRegexp(t, "killed|paused", f.run("node list"))
+	require.NoError(t, processes[1].Signal(syscall.SIGCONT))
+	f.waitForNode(`paused .*v2 ready`)
+}
