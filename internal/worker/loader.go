@@ -32,6 +32,7 @@ type loader struct {
 }
 
 func (l *loader) runOperation(ctx context.Context, action lifecycle.Action, process *engineProcess, weights *store.Version, prepared *preparation) lifecycle.Result {
+	defer weights.PinDirectory()()
 	switch action {
 	case lifecycle.ActionSwap:
 		return l.swapEngine(ctx, process, weights, prepared)

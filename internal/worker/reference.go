@@ -9,7 +9,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/store"
-	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
 
@@ -17,12 +16,8 @@ var errNotRandom = errors.New("the engine did not start with random weights: its
 
 // startReference starts a reference engine for the profile of template.
 func (l *loader) startReference(ctx context.Context, process *engineProcess, template *store.Version, prepared *preparation) lifecycle.Result {
-	starter, canStart := l.engine.(engine.ReferenceStarter)
-	if !canStart {
-		return lifecycle.Result{Err: errors.New("the engine cannot run a reference")}
-	}
 	startTime := time.Now()
-	reference, err := starter.StartReference(ctx, template)
+	reference, err := l.engine.StartReference(ctx, template)
 	if err != nil {
 		return lifecycle.Result{Err: fmt.Errorf("start the reference: %w", err)}
 	}

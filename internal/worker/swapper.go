@@ -37,7 +37,7 @@ func (l *loader) replaceWeights(ctx context.Context, process *engineProcess, wei
 	detached := process.detachInstance()
 	var swapped engine.Swappable
 	err := l.readVerifiedFiles(ctx, weights, locked, func(ctx context.Context, files *store.Snapshot) (err error) {
-		swapped, _, err = detached.Swap(ctx, weights, files)
+		swapped, err = detached.Swap(ctx, weights, files)
 		return err
 	})
 	if swapped == nil {

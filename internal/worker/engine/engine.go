@@ -18,9 +18,10 @@ type Engine interface {
 	// Load returns an instance that holds only verified bytes of weights. It may
 	// be called while the weights are still being staged. ctx bounds only the call.
 	Load(ctx context.Context, weights *store.Version) (Instance, error)
-	// LoadRandom starts an engine as for weights, but with random parameters. weights
-	// must be complete, and have no NoSwapReason.
-	LoadRandom(ctx context.Context, weights *store.Version) (Swappable, error)
+	// StartReference starts the production command for the profile of template, with random
+	// parameters and a compile cache of its own. template must be complete and have no
+	// NoSwapReason, and its parameters are not read. ctx bounds only the call.
+	StartReference(ctx context.Context, template *store.Version) (Reference, error)
 }
 
 // Instance is one loaded version. It shares neither weights nor caches with

@@ -7,14 +7,6 @@ import (
 	"github.com/gulmora/gulmora/internal/model/store"
 )
 
-// ReferenceStarter is an Engine that can run a Reference.
-type ReferenceStarter interface {
-	// StartReference starts the production command for the profile of template, with random
-	// parameters and a compile cache of its own. template must be complete and have no
-	// NoSwapReason, and its parameters are not read. ctx bounds only the call.
-	StartReference(ctx context.Context, template *store.Version) (Reference, error)
-}
-
 // Reference is a process that never serves. It computes the fingerprints that swapped
 // engines must equal. One goroutine at a time may call its methods, except Failed.
 type Reference interface {

@@ -30,7 +30,7 @@ type Process interface {
 	// profile. files is the snapshot that the caller verifies. The instance owns the
 	// process, and shares no cache with an earlier one. After an error the process
 	// holds unknown weights, and the caller closes it.
-	Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (_ Swappable, parameterDigest []byte, _ error)
+	Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (Swappable, error)
 	// Close frees the process's memory before it returns.
 	Close()
 }

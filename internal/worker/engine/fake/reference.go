@@ -20,7 +20,7 @@ func (c Config) getReferenceLoadDelay() time.Duration {
 	return min(defaultReferenceLoadDelay, c.LoadDelay)
 }
 
-// StartReference implements engine.ReferenceStarter.
+// StartReference implements engine.Engine.
 func (e *Engine) StartReference(ctx context.Context, _ *store.Version) (engine.Reference, error) {
 	if err := backoff.Sleep(ctx, e.config.LoadDelay); err != nil {
 		return nil, err

@@ -37,14 +37,6 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 	return engine.Inspection{Profile: computed}, err
 }
 
-// LoadRandom implements engine.Engine.
-func (e *Engine) LoadRandom(ctx context.Context, _ *store.Version) (engine.Swappable, error) {
-	if err := backoff.Sleep(ctx, e.config.LoadDelay); err != nil {
-		return nil, err
-	}
-	return e.newInstance([sha256.Size]byte{}, "")
-}
-
 func (*instance) GetPlatform(context.Context) (string, error) { return "fake", nil }
 
 // TakeFingerprint has the IDs of an empty prompt's tokens in place of logprobs.
@@ -66,14 +58,14 @@ type process struct{ engine *Engine }
 func (process) Close() {}
 
 // Swap reads the files during the swap delay.
-func (p process) Swap(ctx context.Context, weights *store.Version, _ *store.Snapshot) (engine.Swappable, []byte, error) {
+func (p process) Swap(ctx context.Context, weights *store.Version, _ *store.Snapshot) (engine.Swappable, error) {
 	endTime := time.Now().Add(*p.engine.config.SwapDelay)
 	swapped, err := p.engine.readInstance(ctx, weights)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if swapped.defect == DefectStaleSwap {
 		swapped.weightsDigest = sha256.Sum256(swapped.weightsDigest[:])
 	}
-	return swapped, swapped.parameterDigest[:], backoff.Sleep(ctx, time.Until(endTime))
+	return swapped, backoff.Sleep(ctx, time.Until(endTime))
 }

@@ -89,19 +89,6 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	return e.loadInstance(ctx, weights, startOptions{})
 }
 
-// LoadRandom implements engine.Engine with vLLM's dummy loader.
-func (e *Engine) LoadRandom(ctx context.Context, weights *store.Version) (engine.Swappable, error) {
-	loaded, err := e.loadInstance(ctx, weights, startOptions{isRandom: true, arguments: []string{loadFormatFlag, "dummy"}})
-	if err != nil {
-		return nil, err
-	}
-	if err := loaded.(*instance).restoreLoadFormat(ctx); err != nil {
-		loaded.Close()
-		return nil, err
-	}
-	return loaded, nil
-}
-
 func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, options startOptions) (engine.Swappable, error) {
 	server, files, err := e.startVerifiedServer(ctx, weights, options)
 	if err != nil {

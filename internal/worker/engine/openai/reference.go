@@ -8,8 +8,6 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
-var _ engine.ReferenceStarter = (*Engine)(nil)
-
 // reference is a vLLM that the plugin has started with random weights. No client's request reaches it.
 type reference struct {
 	*server
@@ -17,7 +15,7 @@ type reference struct {
 	stopMonitor context.CancelFunc
 }
 
-// StartReference implements engine.ReferenceStarter.
+// StartReference implements engine.Engine.
 func (e *Engine) StartReference(ctx context.Context, template *store.Version) (engine.Reference, error) {
 	server, _, err := e.startVerifiedServer(ctx, template, startOptions{isRandom: true, environment: []string{vllmplugin.ReferenceVariable}})
 	if err != nil {

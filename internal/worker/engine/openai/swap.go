@@ -16,7 +16,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
-	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
@@ -122,22 +121,6 @@ func (s *server) GetPlatform(ctx context.Context) (string, error) {
 	return replies[0].Platform, nil
 }
 
-// restoreLoadFormat makes a server that has started with the dummy loader use that of its command.
-func (s *server) restoreLoadFormat(ctx context.Context) error {
-	format := "auto"
-	words := strings.FieldsFunc(strings.Join(s.config.Command, " "), func(r rune) bool { return r == ' ' || r == '=' })
-	for index, word := range words[:len(words)-1] {
-		if strings.ReplaceAll(word, "_", "-") == loadFormatFlag {
-			format = words[index+1]
-		}
-	}
-	body := fmt.Appendf(nil, `{"method":"update_config","args":[{"load_config":{"load_format":%s}}]}`, openaiwire.QuoteString(format))
-	if _, err := s.postJSON(ctx, "/collective_rpc", body); err != nil {
-		return fmt.Errorf("update_config: %w", err)
-	}
-	return nil
-}
-
 // loadInPlace points the link at weights, and makes every rank read them with method.
 func (s *server) loadInPlace(ctx context.Context, weights *store.Version, method string) ([]rankReply, error) {
 	var directory unix.Stat_t
@@ -154,15 +137,14 @@ func (s *server) loadInPlace(ctx context.Context, weights *store.Version, method
 }
 
 // Swap implements engine.Process.
-func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (engine.Swappable, []byte, error) {
-	replies, err := s.loadInPlace(ctx, weights, "gulmora_swap")
-	if err != nil {
-		return nil, nil, err
+func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (engine.Swappable, error) {
+	if _, err := s.loadInPlace(ctx, weights, "gulmora_swap"); err != nil {
+		return nil, err
 	}
 	if err := s.invalidatePrefixCache(ctx); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return newInstance(s, files), combineDigests(replies, getParameters), nil
+	return newInstance(s, files), nil
 }
 
 // invalidatePrefixCache uses both a new salt and a reset. Beam search ignores the salt, and

@@ -116,7 +116,7 @@ func describeAnswers(t *testing.T, loaded engine.Instance) string {
 func (f *swapFixture) swapProcess(t *testing.T, process engine.Process, index int) error {
 	files, err := f.versions[index].PrepareLoad(t.Context())
 	require.NoError(t, err)
-	swapped, _, err := process.Swap(t.Context(), f.versions[index], files)
+	swapped, err := process.Swap(t.Context(), f.versions[index], files)
 	if err == nil {
 		f.loaded = swapped
 	}
@@ -179,11 +179,11 @@ func TestSwapOnVLLMWithTwoRanks(t *testing.T) {
 			return err
 		})
 	}
-	random, err := newEngine().LoadRandom(t.Context(), f.versions[0])
+	other, err := newEngine().Load(t.Context(), server.GenerateModel(3).StageComplete(t, versions))
 	require.NoError(t, errors.Join(err, starts.Wait()))
-	process := random.(*instance).server
+	process := other.(*instance).server
 	t.Cleanup(process.Close)
-	f.loaded = random
+	f.loaded = other.(engine.Swappable)
 	for index, started := range fresh {
 		f.expected[index] = describeAnswers(t, started)
 		started.Close()
