@@ -12,8 +12,30 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
+
+const modelSize = 2 << 20
+
+// startUnevenFleet makes the upload to origin1, in the worker's site, much faster than any transfer to origin2. hasSpareOrigin adds origin3 beside origin1.
+func startUnevenFleet(t *testing.T, nodes *nodetest.Fleet, hasSpareOrigin bool) *fleet {
+	nodes.Network.SetLink(nodetest.ClientSite, "east", memnet.Link{Latency: time.Millisecond, BytesPerSecond: modelSize / 4})
+	for _, site := range []core.SiteName{nodetest.ClientSite, "east"} {
+		nodes.Network.SetLink(site, "west", memnet.Link{Latency: 50 * time.Millisecond, BytesPerSecond: modelSize / 30})
+	}
+	members := []core.Member{
+		{Name: "router", Role: core.RoleRouter, Site: "east"}, {Name: "worker", Role: core.RoleWorker, Site: "east"},
+		{Name: "origin1", Role: core.RoleOrigin, Site: "east"}, {Name: "origin2", Role: core.RoleOrigin, Site: "west"},
+	}
+	if hasSpareOrigin {
+		members = append(members, core.Member{Name: "origin3", Role: core.RoleOrigin, Site: "east"})
+	}
+	f := startFleet(t, nodes, members...)
+	f.request = push.Request{Name: "v2", Directory: generateModel(t, synthetic.Options{Size: modelSize})}
+	return f
+}
 
 // stages are the points of a push at which a fault happens. At each, the version is not registered yet.
 var stages = map[string]func(*controlv1.SiteStatus) bool{
@@ -29,7 +51,7 @@ func runAtEachStage(t *testing.T, hasSpareOrigin bool, test func(*testing.T, *fl
 	for name, isReached := range stages {
 		t.Run(name, func(t *testing.T) {
 			nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) {
-				f := startFleet(t, nodes, hasSpareOrigin)
+				f := startUnevenFleet(t, nodes, hasSpareOrigin)
 				running := f.startPush()
 				f.waitForStatus("the push is "+name, func(status *controlv1.Status) bool {
 					return status.GetRollout().GetUpload() != nil && isReached(status.GetSites()[0])
@@ -133,7 +155,7 @@ func TestAbortStopsThePush(t *testing.T) {
 
 func TestChangedFileAbortsAndLeavesTheNameFree(t *testing.T) {
 	runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
-		file, err := os.OpenFile(filepath.Join(f.directory, "weights-00001.bin"), os.O_WRONLY, 0)
+		file, err := os.OpenFile(filepath.Join(f.request.Directory, "weights-00001.bin"), os.O_WRONLY, 0)
 		require.NoError(t, err)
 		defer file.Close()
 		_, err = file.WriteAt([]byte("changed"), 0)

@@ -27,13 +27,12 @@ import (
 )
 
 const (
-	modelSize    = 2 << 20
 	slotCount    = 10
 	waitTimeout  = 3 * time.Minute
 	pollInterval = 100 * time.Millisecond
 )
 
-// fleet runs every role in virtual time. The upload to origin1, in the worker's site, is much faster than any transfer to origin2.
+// fleet runs every role in virtual time.
 type fleet struct {
 	*nodetest.Fleet
 	t        *testing.T
@@ -41,33 +40,24 @@ type fleet struct {
 	nodes    map[core.NodeName]*node.Node
 	stops    map[core.NodeName]func()
 	operator *client.Client
-	// directory has the files of v2.
-	directory string
+	// operatorSite is where startPush runs request.
+	operatorSite core.SiteName
+	request      push.Request
 }
 
-// startFleet returns a fleet that has no version. hasSpareOrigin adds origin3 to the worker's site.
-func startFleet(t *testing.T, nodes *nodetest.Fleet, hasSpareOrigin bool) *fleet {
-	f := &fleet{Fleet: nodes, t: t, nodes: map[core.NodeName]*node.Node{}, stops: map[core.NodeName]func(){}, directory: filepath.Join(t.TempDir(), "model")}
-	require.NoError(t, synthetic.Generate(t.Context(), f.directory, synthetic.Options{Size: modelSize}))
-	f.Network.SetLink(nodetest.ClientSite, "east", memnet.Link{Latency: time.Millisecond, BytesPerSecond: modelSize / 4})
-	for _, site := range []core.SiteName{nodetest.ClientSite, "east"} {
-		f.Network.SetLink(site, "west", memnet.Link{Latency: 50 * time.Millisecond, BytesPerSecond: modelSize / 30})
-	}
-	addNode := func(name core.NodeName, role core.Role, site core.SiteName) (member core.Member) {
-		f.nodes[name], member = f.NewNode(name, role, site)
-		if role == core.RoleWorker {
-			member.SlotCount = slotCount
-		}
-		return member
-	}
+// startFleet adds three control nodes in site east to members, which need no address or slots. The fleet has no version.
+func startFleet(t *testing.T, nodes *nodetest.Fleet, members ...core.Member) *fleet {
+	f := &fleet{Fleet: nodes, t: t, nodes: map[core.NodeName]*node.Node{}, stops: map[core.NodeName]func(){}, operatorSite: nodetest.ClientSite}
 	for _, name := range []core.NodeName{"control1", "control2", "control3"} {
-		f.controls = append(f.controls, addNode(name, core.RoleControl, "east"))
+		members = append(members, core.Member{Name: name, Role: core.RoleControl, Site: "east"})
 	}
-	members := append(slices.Clone(f.controls), addNode("router", core.RoleRouter, "east"), addNode("worker", core.RoleWorker, "east"),
-		addNode("origin1", core.RoleOrigin, "east"), addNode("origin2", core.RoleOrigin, "west"))
-	if hasSpareOrigin {
-		members = append(members, addNode("origin3", core.RoleOrigin, "east"))
+	for index, member := range members {
+		f.nodes[member.Name], members[index] = f.NewNode(member.Name, member.Role, member.Site)
+		if member.Role == core.RoleWorker {
+			members[index].SlotCount = slotCount
+		}
 	}
+	f.controls = members[len(members)-3:]
 	for _, member := range members {
 		self := f.nodes[member.Name]
 		self.Config.Controls = f.controls
@@ -79,6 +69,12 @@ func startFleet(t *testing.T, nodes *nodetest.Fleet, hasSpareOrigin bool) *fleet
 	f.operator = client.New(f.NewOperatorDialer(), f.controls)
 	f.waitForStatus("the cluster version is 6", func(status *controlv1.Status) bool { return status.GetClusterVersion() >= core.ClusterVersion6 })
 	return f
+}
+
+func generateModel(t *testing.T, options synthetic.Options) (directory string) {
+	directory = filepath.Join(t.TempDir(), "model")
+	require.NoError(t, synthetic.Generate(t.Context(), directory, options))
+	return directory
 }
 
 func runRole(ctx context.Context, self *node.Node) error {
@@ -126,7 +122,7 @@ type runningPush struct {
 // startPush uses a releaser's credential.
 func (f *fleet) startPush() runningPush {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	started := runningPush{host: f.Network.AddHost(nodetest.ClientSite), cancel: cancel, result: make(chan error, 1)}
+	started := runningPush{host: f.Network.AddHost(f.operatorSite), cancel: cancel, result: make(chan error, 1)}
 	credentials, err := pki.Load(f.Issue(pki.Identity{Name: "pipeline", Role: core.RoleReleaser}))
 	require.NoError(f.t, err)
 	dialer, err := transport.NewDialer(credentials, transport.NetworkConfig{Override: started.host})
@@ -134,7 +130,7 @@ func (f *fleet) startPush() runningPush {
 	f.t.Cleanup(dialer.Close)
 	go func() {
 		releaser := client.New(dialer, f.controls)
-		_, _, err := push.NewClient(releaser).PublishAndRollOut(ctx, push.Request{Directory: f.directory, Name: "v2"}, push.RolloutRequest{Control: releaser})
+		_, _, err := push.NewClient(releaser).PublishAndRollOut(ctx, f.request, push.RolloutRequest{Control: releaser})
 		started.result <- err
 	}()
 	return started

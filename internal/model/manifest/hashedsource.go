@@ -11,7 +11,7 @@ import (
 //
 // A write through a memory mapping changes no file's revision, so the manifest could mix two
 // states of the files. It describes one state once a second read of every block has matched the first.
-// A checksum suffices for that comparison, and costs a tenth of a hash.
+// A checksum suffices for that comparison, and costs a quarter of a hash.
 type HashedSource struct {
 	*Source
 	Manifest *Manifest
