@@ -18,6 +18,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 	"github.com/gulmora/gulmora/internal/worker"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -135,5 +136,57 @@ func TestSiteOfSmallWorkersSeldomRepeatsALowPriorityPrefill(t *testing.T) {
 		site.clients.Wait()
 		require.Less(t, float64(site.first.readMetric("retries_total"))/float64(low.completedCount.Load()), 1.5)
 		require.Greater(t, low.getUtilization(), 0.15)
+	})
+}
+
+func TestSiteServesInOrderOfArrivalWhateverTheRouter(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.logger = slog.New(slog.DiscardHandler)
+		fleet.addRealWorkers("east", 3, 1)
+		var routers []*testRouter
+		for range 3 {
+			routers = append(routers, fleet.addRouter("east", func(config *router.Config) { config.Routing.QueueTimeout = 10 * time.Minute }))
+		}
+		// A slot is freed about every 700 ms, and the first router has half of the requests.
+		const requestCount = 24
+		var clients sync.WaitGroup
+		startedIndexes := make(chan int, requestCount)
+		for index := range requestCount {
+			body := fmt.Sprintf(`{"stream":true,"max_tokens":21,"messages":[{"role":"user","content":"%d"}]}`, index)
+			clients.Go(func() {
+				response := <-routers[[]int{0, 0, 1, 0, 2, 2}[index%6]].startChat(body)
+				startedIndexes <- index
+				_, _ = io.ReadAll(response.reader)
+			})
+			if index < 3 {
+				time.Sleep(700 * time.Millisecond)
+			} else {
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+		clients.Wait()
+		for expected := range requestCount {
+			require.Equal(t, expected, <-startedIndexes)
+		}
+		for _, ingress := range routers {
+			require.Zero(t, ingress.readMetric("retries_total"))
+		}
+	})
+}
+
+func TestRoutersOfAFullSiteSendFewRequestsThatAreRefused(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		site := startSharedSite(fleet)
+		routers := []*testRouter{site.first, site.second, fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("east")}
+		for _, ingress := range routers {
+			site.startLoad(ingress, "normal", 0.2)
+		}
+		site.clients.Wait()
+		var attemptCount, retryCount int
+		for _, ingress := range routers {
+			attemptCount, retryCount = attemptCount+ingress.readMetric("attempts_total"), retryCount+ingress.readMetric("retries_total")
+		}
+		require.Greater(t, attemptCount, 600)
+		require.Less(t, retryCount, attemptCount/100)
 	})
 }
