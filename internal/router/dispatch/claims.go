@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"context"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
@@ -15,29 +17,30 @@ const (
 	claimRenewalInterval = 125 * time.Millisecond
 )
 
-// workerClaim is the part of the wait queue that one worker could serve.
+// workerClaim is the demand that one worker could serve.
 type workerClaim struct {
 	worker *worker
 	demand waitqueue.Demand
 }
 
-// claimPublisher tells the workers what this router's queue needs. It belongs to the goroutine of retryQueuedStreams.
-type claimPublisher struct {
-	slots       *scheduler
-	publishedAt time.Time
-}
-
-// publishClaims does nothing within claimInterval of its last effect.
-func (p *claimPublisher) publishClaims(now time.Time) {
-	if now.Sub(p.publishedAt) >= claimInterval {
-		p.publishedAt = now
-		p.sendChangedClaims(now)
+// publishClaims tells the workers what the queue and the leading drains of slots need, until ctx ends.
+func publishClaims(ctx context.Context, slots *scheduler) {
+	for ctx.Err() == nil {
+		hasClaims := sendChangedClaims(slots.listClaims(), time.Now())
+		_ = backoff.Sleep(ctx, claimInterval)
+		if !hasClaims {
+			select {
+			case <-ctx.Done():
+			case <-slots.demandAdded:
+			}
+		}
 	}
 }
 
-func (p *claimPublisher) sendChangedClaims(now time.Time) {
-	for _, claim := range p.slots.listClaims() {
+func sendChangedClaims(claims []workerClaim, now time.Time) (hasClaims bool) {
+	for _, claim := range claims {
 		target, demand := claim.worker, claim.demand
+		hasClaims = hasClaims || demand.RequestCount > 0
 		if demand == target.claimedDemand && (demand.RequestCount == 0 || now.Sub(target.claimedAt) < claimRenewalInterval) {
 			continue
 		}
@@ -48,6 +51,7 @@ func (p *claimPublisher) sendChangedClaims(now time.Time) {
 		}
 		target.client.SendClaim(message)
 	}
+	return hasClaims
 }
 
 func (s *scheduler) listClaims() (claims []workerClaim) {
@@ -64,10 +68,38 @@ func (s *scheduler) listClaims() (claims []workerClaim) {
 				total = total.Merge(demand)
 			}
 		}
+		for digest, demand := range s.drainDemands {
+			if listed.isReady(digest) {
+				total = total.Merge(demand)
+			}
+		}
 		total.RequestCount = min(total.RequestCount, listed.getSlotCount())
 		claims = append(claims, workerClaim{listed, total})
 	}
 	return claims
+}
+
+// setDrainDemands takes the streams of each version's leading drain that need a target. It divides them among the workers,
+// because they hold their slots while they build their reserves.
+func (s *scheduler) setDrainDemands(demands map[core.Digest]waitqueue.Demand) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.drainDemands = demands
+	for digest, demand := range demands {
+		workerCount := max(s.workers.countReadyWorkers(digest), 1)
+		demand.RequestCount = (demand.RequestCount + workerCount - 1) / workerCount
+		demands[digest] = demand
+		s.demandAdded.Notify()
+	}
+}
+
+func (p *workerPool) countReadyWorkers(digest core.Digest) (workerCount int) {
+	for _, listed := range p.members {
+		if listed.isReady(digest) {
+			workerCount++
+		}
+	}
+	return workerCount
 }
 
 func (s workerStatus) acceptsClaims() bool { return s.GetClusterVersion() >= core.ClusterVersion6 }
@@ -78,10 +110,10 @@ func (w *worker) shouldClaim(digest core.Digest, demand waitqueue.Demand) bool {
 	return w.isReady(digest) || isEmpty || demand.Rank.IsResumption() && w.isDrainingVersion(digest)
 }
 
-// hasCredit reports whether the worker lets this router use a slot for request. A leading drain precedes every claim, and a suspect
-// makes none because a free slot may not isolate it.
+// hasCredit reports whether the worker lets this router use a slot for request. A suspect
+// needs none, and makes no claim, because a free slot may not isolate it.
 func (w *worker) hasCredit(request *slotRequest) bool {
-	return request.precedesQueue || request.needsIsolation || w.client.CountCredit(uint8(request.rank)) > 0
+	return request.needsIsolation || w.client.CountCredit(uint8(request.rank)) > 0
 }
 
 // countUsableSlots returns the slots in view for which this router has credit.

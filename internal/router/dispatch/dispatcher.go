@@ -73,6 +73,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 func (d *Dispatcher) runTimers(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { retryQueuedStreams(ctx, d.scheduler) })
+	tasks.Go(func() { publishClaims(ctx, d.scheduler) })
 	tasks.Go(func() { d.drainer.run(ctx) })
 	d.monitor.run(ctx)
 	tasks.Wait()

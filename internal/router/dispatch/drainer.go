@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/router/prefill"
+	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
 const (
@@ -46,6 +47,8 @@ type drainPass struct {
 	desired  *controlv1.DesiredState
 	estimate prefill.Estimate
 	versions map[core.Digest]*versionDrain
+	// demands has the streams of the leading drains that are left without a target.
+	demands map[core.Digest]waitqueue.Demand
 	// precedesQueue is that of the current source.
 	precedesQueue bool
 	// hasWaitingStreams means that the next pass can probably start a target.
@@ -82,9 +85,11 @@ func (d *drainer) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		pass := &drainPass{services: d.services, now: time.Now(), desired: d.scheduler.getDesiredState(), estimate: d.prefill.GetEstimate(), versions: map[core.Digest]*versionDrain{}}
+		pass.demands = map[core.Digest]waitqueue.Demand{}
 		for _, source := range d.scheduler.listDrainSources(pass.now) {
 			pass.drainSource(source)
 		}
+		d.scheduler.setDrainDemands(pass.demands)
 		timer.Reset(upstreamCheckInterval)
 		if pass.hasWaitingStreams {
 			_ = backoff.Sleep(ctx, drainPassInterval)
@@ -142,8 +147,12 @@ func (p *drainPass) drainSource(source drainSource) {
 	slices.SortStableFunc(candidates, func(a, b drainCandidate) int { return cmp.Compare(b.timeLeft, a.timeLeft) })
 	for _, candidate := range candidates {
 		visitStream(source.upstream, candidate.streamID, func(stream *Stream) {
-			if canMigrate(stream, p.now) && candidate.timeLeft > p.estimateDrainDuration(stream) {
-				p.advanceMigration(stream)
+			if !canMigrate(stream, p.now) || candidate.timeLeft <= p.estimateDrainDuration(stream) {
+				return
+			}
+			p.advanceMigration(stream)
+			if digest := stream.getDigest(); source.precedesQueue && canMigrate(stream, p.now) {
+				p.demands[digest] = p.demands[digest].Merge(waitqueue.Demand{RequestCount: 1, Rank: waitqueue.RankLeadingDrain, StartedAt: p.now.Add(-source.age)})
 			}
 		})
 	}
@@ -243,7 +252,9 @@ func (v *versionDrain) claimSlot(mayUsePeer bool) (isClaimed bool) {
 func (p *drainPass) assignTarget(stream *Stream, warmed *upstream, mayUsePeer bool) attempt {
 	request := stream.newSlotRequest(p.now)
 	request.setMigration(mayUsePeer, stream.migration.listAvoided(p.now), p.getVersion(stream.getDigest()).maxBacklog)
-	request.precedesQueue = p.precedesQueue
+	if request.precedesQueue = p.precedesQueue; p.precedesQueue {
+		request.rank = waitqueue.RankLeadingDrain
+	}
 	if warmed == nil {
 		return p.scheduler.assignMigrationSlot(request)
 	}

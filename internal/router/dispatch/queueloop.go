@@ -20,11 +20,9 @@ const (
 // retryQueuedStreams routes the streams in the wait queue of slots until ctx ends.
 func retryQueuedStreams(ctx context.Context, slots *scheduler) {
 	var nextExpiryAt time.Time
-	claims := claimPublisher{slots: slots}
 	for ctx.Err() == nil {
 		keys := callWithLock(slots, slots.queue.ListKeys)
 		if len(keys) == 0 {
-			claims.sendChangedClaims(time.Now())
 			select {
 			case <-ctx.Done():
 			case <-slots.streamQueued:
@@ -34,7 +32,7 @@ func retryQueuedStreams(ctx context.Context, slots *scheduler) {
 		for _, key := range keys {
 			retryQueue(slots, key)
 		}
-		claims.publishClaims(time.Now())
+		slots.demandAdded.Notify()
 		if now := time.Now(); now.After(nextExpiryAt) {
 			nextExpiryAt = now.Add(expiryInterval)
 			for _, expired := range callWithLock(slots, func() []*Stream { return slots.queue.ListExpired(now) }) {

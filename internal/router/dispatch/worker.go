@@ -29,7 +29,7 @@ type worker struct {
 	// foreignLoad is the streams of other routers, as of the latest frame. This
 	// router's own are counted exactly, so a burst cannot outrun the estimate.
 	foreignLoad atomic.Int64
-	// claimedDemand is the latest claim, which was sent at claimedAt. The claimPublisher owns both.
+	// claimedDemand is the latest claim, which was sent at claimedAt. The goroutine of publishClaims owns both.
 	claimedDemand waitqueue.Demand
 	claimedAt     time.Time
 

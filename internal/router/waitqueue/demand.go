@@ -11,6 +11,8 @@ import (
 type Rank uint8
 
 const (
+	// RankLeadingDrain is that of a retry, and of the migrations that precede new requests.
+	RankLeadingDrain Rank = firstLowClassIndex - 3
 	// RankNew is that of a new request of normal priority.
 	RankNew Rank = firstLowClassIndex - 1
 	// RankUnclaimed is that of the attempts which get only the slots that no Demand needs.
