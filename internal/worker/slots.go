@@ -66,6 +66,9 @@ func (t *streamTable) applyClaim(session *streamlink.Session, claim *workerv1.Sl
 		RequestCount: int(claim.GetRequestCount()), Rank: uint8(min(claim.GetRank(), streamlink.MaxRank)),
 		ArrivedAt: now.Add(-time.Duration(claim.GetWaitMilliseconds()) * time.Millisecond),
 	}, now)
+	if claim.GetExpeditesDrain() {
+		t.expediteDrainLocked(now)
+	}
 	t.divideSlotsLocked(true)
 }
 

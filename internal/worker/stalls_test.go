@@ -33,6 +33,10 @@ func (i hungInstance) GetSilence() health.Silence {
 func connectStreamTable(t *testing.T, digest core.Digest, instance engine.Instance) (*streamTable, *testRouter) {
 	streams := newStreamTable(DefaultConfig(), func(int, int) {}, wakeup.NewSignal(), newMetrics(prometheus.NewRegistry(), 8), slog.New(slog.DiscardHandler))
 	streams.addInstance(digest, instance)
+	return streams, connectRouterTo(t, streams)
+}
+
+func connectRouterTo(t *testing.T, streams *streamTable) *testRouter {
 	routerEnd, workerEnd := net.Pipe()
 	router, session := &testRouter{client: streamlink.NewClient(routerEnd, time.Minute)}, streamlink.NewSession(workerEnd)
 	streams.addSession(session)
@@ -40,7 +44,7 @@ func connectStreamTable(t *testing.T, digest core.Digest, instance engine.Instan
 	go func() {
 		_ = session.Run(t.Context(), &linkHandler{server: &linkServer{streams: streams}, session: session})
 	}()
-	return streams, router
+	return router
 }
 
 func listRequestIDs(updates *workerv1.SuspectUpdates) (requestIDs []string) {

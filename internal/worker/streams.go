@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -66,6 +67,8 @@ type streamTable struct {
 	// streamedCount counts the open streams that are not unstreamed requests.
 	streamedCount int
 	shuttingDown  bool
+	// lagProbedAt is the latest effect of expediteDrainLocked.
+	lagProbedAt time.Time
 	slotDivision
 }
 
@@ -337,8 +340,10 @@ type stream struct {
 	isStreamed bool
 	bodySize   int
 	paceState  pace.Request
-	// heldOutputSize is as of the latest output. It belongs to the engine's goroutine.
+	// heldOutputSize and hasOutput are as of the latest output, and belong to the engine's goroutine.
 	heldOutputSize int
+	hasOutput      bool
+	isUnresumable  atomic.Bool
 	// table.mutex guards holdCount, memory and preemptibleElement, which is nil unless the stream is open and has low priority.
 	holdCount          int
 	memory             memorybudget.Reservation
@@ -367,6 +372,7 @@ func (s *stream) holdSlot() (release func()) {
 }
 
 func (s *stream) WriteOutput(output openaiwire.Output) {
+	s.recordResumability(output.Kind)
 	s.reserveHeldOutput(s.session.SendOutput(s.streamID, output))
 	if tokenCount := output.CountNewTokens(); tokenCount > 0 {
 		s.candidate.tokenCount.Add(int64(tokenCount))

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,8 @@ import (
 
 // testRouter is the client end of one link.
 type testRouter struct {
+	// readDelay follows each frame.
+	readDelay    atomic.Int64
 	client       *streamlink.Client
 	disconnect   func()
 	status       atomic.Pointer[workerv1.Status]
@@ -57,7 +60,7 @@ func (r *testRouter) findStream(streamID streamlink.StreamID) *testStream {
 
 func (r *testRouter) HandleAccept(streamlink.StreamID, *workerv1.Accept) {}
 
-func (r *testRouter) HandleBatchEnd() {}
+func (r *testRouter) HandleBatchEnd() { time.Sleep(time.Duration(r.readDelay.Load())) }
 
 func (r *testRouter) HandleSuspects(*workerv1.SuspectUpdates) {}
 

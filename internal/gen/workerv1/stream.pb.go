@@ -943,14 +943,17 @@ func (x *SuspectUpdate) GetSenders() []uint64 {
 // unless it is repeated. The first one on a link, which may be empty, makes the worker send credits.
 type SlotClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The queued requests that the worker could serve. 0 withdraws the claim.
+	// The queued requests that the worker could serve. 0 claims no slot.
 	RequestCount uint32 `protobuf:"varint,1,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The queue of the first of them. A lower rank is served first.
 	Rank uint32 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
 	// The time since that request arrived. It is no timestamp, so that clocks need not agree.
 	WaitMilliseconds uint32 `protobuf:"varint,3,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A rollout waits for the worker's drain, and other workers of the site can resume its streams.
+	// The worker need then not wait for a router that has stopped or fallen behind.
+	ExpeditesDrain bool `protobuf:"varint,4,opt,name=expedites_drain,json=expeditesDrain,proto3" json:"expedites_drain,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SlotClaim) Reset() {
@@ -1002,6 +1005,13 @@ func (x *SlotClaim) GetWaitMilliseconds() uint32 {
 		return x.WaitMilliseconds
 	}
 	return 0
+}
+
+func (x *SlotClaim) GetExpeditesDrain() bool {
+	if x != nil {
+		return x.ExpeditesDrain
+	}
+	return false
 }
 
 var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
@@ -1102,11 +1112,12 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\fKIND_CLEARED\x10\x04\x12\x10\n" +
 	"\fKIND_STALLED\x10\x05\x12\x12\n" +
 	"\x0eKIND_RECOVERED\x10\x06\x12\r\n" +
-	"\tKIND_HUNG\x10\a\"q\n" +
+	"\tKIND_HUNG\x10\a\"\x9a\x01\n" +
 	"\tSlotClaim\x12#\n" +
 	"\rrequest_count\x18\x01 \x01(\rR\frequestCount\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12+\n" +
-	"\x11wait_milliseconds\x18\x03 \x01(\rR\x10waitMilliseconds*\x8e\x01\n" +
+	"\x11wait_milliseconds\x18\x03 \x01(\rR\x10waitMilliseconds\x12'\n" +
+	"\x0fexpedites_drain\x18\x04 \x01(\bR\x0eexpeditesDrain*\x8e\x01\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\x14ENDPOINT_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ENDPOINT_CHAT_COMPLETIONS\x10\x01\x12\x18\n" +

@@ -135,6 +135,9 @@ func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 		case eventReceipt:
 			c.endReceiptWait(e.streamID, true)
 			return nil
+		case eventLagProbe:
+			c.sendLagProbe()
+			return nil
 		case eventCredit:
 			c.credit.setCredit(Credit{StartLimit: uint64(e.streamID), MaxRank: uint8(e.tokenCount)})
 			return nil

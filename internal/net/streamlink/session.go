@@ -48,10 +48,11 @@ var endBodyNumber = findBodyNumber(&workerv1.End{})
 // SendEnd only queue their events: call Flush after each batch of them.
 type Session struct {
 	*link
-	loadFlushScheduled atomic.Bool
-	hasPaceSubscriber  atomic.Bool
-	hasReceivedClaim   atomic.Bool
-	handleClaim        func(*workerv1.SlotClaim)
+	loadFlushScheduled   atomic.Bool
+	hasPaceSubscriber    atomic.Bool
+	unansweredProbeCount atomic.Int64
+	hasReceivedClaim     atomic.Bool
+	handleClaim          func(*workerv1.SlotClaim)
 	// windows has the open streams that have one. link.mutex guards it.
 	windows map[StreamID]*outputWindow
 }
@@ -160,6 +161,9 @@ func (s *Session) deliverToHandler(e event, handler Handler) error {
 	case eventCancel:
 		handler.HandleCancel(e.streamID)
 		s.closeWindow(e.streamID)
+		return nil
+	case eventLagProbe:
+		s.unansweredProbeCount.Store(0)
 		return nil
 	case eventWindow:
 		s.extendWindow(e.streamID, e.tokenCount)

@@ -68,6 +68,8 @@ const (
 	eventCredit = lastOutputKind + 5
 	// eventWindow is a Client's extension of a stream's window by tokenCount bytes.
 	eventWindow = lastOutputKind + 6
+	// eventLagProbe is empty. A Client returns it as soon as it has read it.
+	eventLagProbe = lastOutputKind + 7
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -17,10 +18,18 @@ const (
 	claimRenewalInterval = 125 * time.Millisecond
 )
 
-// workerClaim is the demand that one worker could serve.
-type workerClaim struct {
-	worker *worker
-	demand waitqueue.Demand
+// slotClaim is a workerv1.SlotClaim that does not change with time. The zero value needs no renewal.
+type slotClaim struct {
+	demand         waitqueue.Demand
+	expeditesDrain bool
+}
+
+func (c slotClaim) encodeClaim(now time.Time) *workerv1.SlotClaim {
+	message := &workerv1.SlotClaim{RequestCount: uint32(c.demand.RequestCount), Rank: uint32(c.demand.Rank), ExpeditesDrain: c.expeditesDrain}
+	if c.demand.RequestCount > 0 {
+		message.WaitMilliseconds = uint32(now.Sub(c.demand.StartedAt).Milliseconds())
+	}
+	return message
 }
 
 // publishClaims tells the workers what the queue and the leading drains of slots need, until ctx ends.
@@ -31,33 +40,29 @@ func publishClaims(ctx context.Context, slots *scheduler) {
 		if !hasClaims {
 			select {
 			case <-ctx.Done():
-			case <-slots.demandAdded:
+			case <-slots.claimsChanged:
 			}
 		}
 	}
 }
 
-func sendChangedClaims(claims []workerClaim, now time.Time) (hasClaims bool) {
-	for _, claim := range claims {
-		target, demand := claim.worker, claim.demand
-		hasClaims = hasClaims || demand.RequestCount > 0
-		if demand == target.claimedDemand && (demand.RequestCount == 0 || now.Sub(target.claimedAt) < claimRenewalInterval) {
-			continue
+func sendChangedClaims(claims map[*worker]slotClaim, now time.Time) (hasClaims bool) {
+	for target, claim := range claims {
+		isEmpty := claim == slotClaim{}
+		hasClaims = hasClaims || !isEmpty
+		if claim != target.claim || !isEmpty && now.Sub(target.claimedAt) >= claimRenewalInterval {
+			target.claim, target.claimedAt = claim, now
+			target.client.SendClaim(claim.encodeClaim(now))
 		}
-		target.claimedDemand, target.claimedAt = demand, now
-		message := &workerv1.SlotClaim{}
-		if demand.RequestCount > 0 {
-			message.RequestCount, message.Rank, message.WaitMilliseconds = uint32(demand.RequestCount), uint32(demand.Rank), uint32(now.Sub(demand.StartedAt).Milliseconds())
-		}
-		target.client.SendClaim(message)
 	}
 	return hasClaims
 }
 
-func (s *scheduler) listClaims() (claims []workerClaim) {
+// listClaims returns, for each worker that accepts claims, the demand that it could serve.
+func (s *scheduler) listClaims() map[*worker]slotClaim {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	demands := s.queue.ListDemands()
+	claims, demands := make(map[*worker]slotClaim, len(s.workers.members)), s.queue.ListDemands()
 	for _, listed := range s.workers.members {
 		if !listed.status.acceptsClaims() {
 			continue
@@ -74,9 +79,18 @@ func (s *scheduler) listClaims() (claims []workerClaim) {
 			}
 		}
 		total.RequestCount = min(total.RequestCount, listed.getSlotCount())
-		claims = append(claims, workerClaim{listed, total})
+		claims[listed] = slotClaim{demand: total, expeditesDrain: s.workers.canExpediteDrain(listed)}
 	}
 	return claims
+}
+
+// canExpediteDrain is workerv1.SlotClaim.ExpeditesDrain.
+func (p *workerPool) canExpediteDrain(source *worker) bool {
+	hasNoTarget := func(digest core.Digest) bool {
+		return !slices.ContainsFunc(p.members, func(listed *worker) bool { return listed.isReady(digest) })
+	}
+	status := source.status
+	return p.areDrainsAssigned && len(status.readyDigests) == 0 && len(status.drainingDigests) > 0 && !slices.ContainsFunc(status.drainingDigests, hasNoTarget)
 }
 
 // setDrainDemands takes the streams of each version's leading drain that need a target. It divides them among the workers,
@@ -89,7 +103,6 @@ func (s *scheduler) setDrainDemands(demands map[core.Digest]waitqueue.Demand) {
 		workerCount := max(s.workers.countReadyWorkers(digest), 1)
 		demand.RequestCount = (demand.RequestCount + workerCount - 1) / workerCount
 		demands[digest] = demand
-		s.demandAdded.Notify()
 	}
 }
 

@@ -86,10 +86,14 @@ func (d *drainer) run(ctx context.Context) {
 		}
 		pass := &drainPass{services: d.services, now: time.Now(), desired: d.scheduler.getDesiredState(), estimate: d.prefill.GetEstimate(), versions: map[core.Digest]*versionDrain{}}
 		pass.demands = map[core.Digest]waitqueue.Demand{}
-		for _, source := range d.scheduler.listDrainSources(pass.now) {
+		sources := d.scheduler.listDrainSources(pass.now)
+		for _, source := range sources {
 			pass.drainSource(source)
 		}
 		d.scheduler.setDrainDemands(pass.demands)
+		if len(sources) > 0 {
+			d.scheduler.claimsChanged.Notify()
+		}
 		timer.Reset(upstreamCheckInterval)
 		if pass.hasWaitingStreams {
 			_ = backoff.Sleep(ctx, drainPassInterval)

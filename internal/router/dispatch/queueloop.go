@@ -32,7 +32,7 @@ func retryQueuedStreams(ctx context.Context, slots *scheduler) {
 		for _, key := range keys {
 			retryQueue(slots, key)
 		}
-		slots.demandAdded.Notify()
+		slots.claimsChanged.Notify()
 		if now := time.Now(); now.After(nextExpiryAt) {
 			nextExpiryAt = now.Add(expiryInterval)
 			for _, expired := range callWithLock(slots, func() []*Stream { return slots.queue.ListExpired(now) }) {

@@ -32,8 +32,8 @@ type queueEntry = waitqueue.Entry[*Stream]
 // scheduler gives out the slots of the upstreams, in the order of the wait queue.
 // It never reads or locks a Stream. Its methods lock it, unless their names end in Locked.
 type scheduler struct {
-	// drainsChanged wakes the drainer, workersChanged the monitor, and demandAdded publishClaims.
-	streamQueued, drainsChanged, workersChanged, demandAdded wakeup.Signal
+	// drainsChanged wakes the drainer, workersChanged the monitor, and claimsChanged publishClaims.
+	streamQueued, drainsChanged, workersChanged, claimsChanged wakeup.Signal
 
 	mutex        sync.Mutex
 	desired      *controlv1.DesiredState
@@ -52,7 +52,7 @@ type scheduler struct {
 func newScheduler(config Config, metrics *metrics, meter *prefill.Meter) *scheduler {
 	return &scheduler{
 		streamQueued:   wakeup.NewSignal(),
-		demandAdded:    wakeup.NewSignal(),
+		claimsChanged:  wakeup.NewSignal(),
 		drainsChanged:  wakeup.NewSignal(),
 		workersChanged: wakeup.NewSignal(),
 		workers:        workerPool{config: config, metrics: metrics, prefill: meter, restarts: restartTracker{}, receivedBytes: map[string]int64{}},

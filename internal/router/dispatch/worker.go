@@ -15,7 +15,6 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/prefill"
-	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
 // maxPrefillPause is the longest time for which a prefill backlog keeps new requests from a worker.
@@ -29,9 +28,9 @@ type worker struct {
 	// foreignLoad is the streams of other routers, as of the latest frame. This
 	// router's own are counted exactly, so a burst cannot outrun the estimate.
 	foreignLoad atomic.Int64
-	// claimedDemand is the latest claim, which was sent at claimedAt. The goroutine of publishClaims owns both.
-	claimedDemand waitqueue.Demand
-	claimedAt     time.Time
+	// claim is the latest, which was sent at claimedAt. The goroutine of publishClaims owns both.
+	claim     slotClaim
+	claimedAt time.Time
 
 	// scheduler.mutex guards the remaining fields, and the methods that read them.
 	status    workerStatus
