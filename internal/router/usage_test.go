@@ -51,8 +51,8 @@ func TestEachAuthenticatedRequestHasOneUsageRecordWithoutContent(t *testing.T) {
 			records = append(records, gjson.Get(line, "[request_id,key,epoch,site,outcome,prompt_tokens,cached_tokens,output_tokens]").Raw)
 		}
 		require.ElementsMatch(t, []string{
-			`["streamed","test",1,"east","ok",3,0,2]`,
-			`["\"unstreamed\"\\","test",1,"east","ok",3,0,2]`,
+			`["streamed","test",1,"east","ok",3,null,2]`,
+			`["\"unstreamed\"\\","test",1,"east","ok",3,null,2]`,
 			`["canceled","test",1,"east","canceled",7,null,1]`,
 			`["refused","test",null,null,"model_not_found",null,null,0]`,
 		}, records)

@@ -623,8 +623,8 @@ type End struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	FinishReason     string                 `protobuf:"bytes,1,opt,name=finish_reason,json=finishReason,proto3" json:"finish_reason,omitempty"`
 	PromptTokenCount uint32                 `protobuf:"varint,2,opt,name=prompt_token_count,json=promptTokenCount,proto3" json:"prompt_token_count,omitempty"`
-	// Prompt tokens found in the engine's prefix cache.
-	CachedTokenCount uint32 `protobuf:"varint,3,opt,name=cached_token_count,json=cachedTokenCount,proto3" json:"cached_token_count,omitempty"`
+	// Prompt tokens found in the engine's prefix cache. Absent if the engine does not report them.
+	CachedTokenCount *uint32 `protobuf:"varint,3,opt,name=cached_token_count,json=cachedTokenCount,proto3,oneof" json:"cached_token_count,omitempty"`
 	// Tokens of the whole response, resumed tokens included.
 	CompletionTokenCount uint32    `protobuf:"varint,4,opt,name=completion_token_count,json=completionTokenCount,proto3" json:"completion_token_count,omitempty"`
 	ErrorCode            ErrorCode `protobuf:"varint,5,opt,name=error_code,json=errorCode,proto3,enum=gulmora.worker.v1.ErrorCode" json:"error_code,omitempty"`
@@ -694,8 +694,8 @@ func (x *End) GetPromptTokenCount() uint32 {
 }
 
 func (x *End) GetCachedTokenCount() uint32 {
-	if x != nil {
-		return x.CachedTokenCount
+	if x != nil && x.CachedTokenCount != nil {
+		return *x.CachedTokenCount
 	}
 	return 0
 }
@@ -1069,11 +1069,11 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06worker\x18\x05 \x01(\tR\x06worker\"\x9e\x04\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\"\xba\x04\n" +
 	"\x03End\x12#\n" +
 	"\rfinish_reason\x18\x01 \x01(\tR\ffinishReason\x12,\n" +
-	"\x12prompt_token_count\x18\x02 \x01(\rR\x10promptTokenCount\x12,\n" +
-	"\x12cached_token_count\x18\x03 \x01(\rR\x10cachedTokenCount\x124\n" +
+	"\x12prompt_token_count\x18\x02 \x01(\rR\x10promptTokenCount\x121\n" +
+	"\x12cached_token_count\x18\x03 \x01(\rH\x00R\x10cachedTokenCount\x88\x01\x01\x124\n" +
 	"\x16completion_token_count\x18\x04 \x01(\rR\x14completionTokenCount\x12;\n" +
 	"\n" +
 	"error_code\x18\x05 \x01(\x0e2\x1c.gulmora.worker.v1.ErrorCodeR\terrorCode\x12#\n" +
@@ -1087,7 +1087,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x12is_crash_ambiguous\x18\v \x01(\bR\x10isCrashAmbiguous\x124\n" +
 	"\x16crash_age_milliseconds\x18\f \x01(\rR\x14crashAgeMilliseconds\x12\x1f\n" +
 	"\vneeds_retry\x18\r \x01(\bR\n" +
-	"needsRetry\"L\n" +
+	"needsRetryB\x15\n" +
+	"\x13_cached_token_count\"L\n" +
 	"\x0eSuspectUpdates\x12:\n" +
 	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\xab\x04\n" +
 	"\rSuspectUpdate\x129\n" +
@@ -1177,6 +1178,7 @@ func file_gulmora_worker_v1_stream_proto_init() {
 	if File_gulmora_worker_v1_stream_proto != nil {
 		return
 	}
+	file_gulmora_worker_v1_stream_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -74,6 +74,10 @@ func (e TextEncoder) EncodeEnd(text string, end *workerv1.End) []byte {
 
 // FormatUsage returns the usage object of a completion.
 func FormatUsage(end *workerv1.End) string {
-	return fmt.Sprintf(`{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
-		end.GetPromptTokenCount(), end.GetCompletionTokenCount(), end.GetPromptTokenCount()+end.GetCompletionTokenCount(), end.GetCachedTokenCount())
+	var details string
+	if end != nil && end.CachedTokenCount != nil {
+		details = fmt.Sprintf(`,"prompt_tokens_details":{"cached_tokens":%d}`, end.GetCachedTokenCount())
+	}
+	return fmt.Sprintf(`{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d%s}`,
+		end.GetPromptTokenCount(), end.GetCompletionTokenCount(), end.GetPromptTokenCount()+end.GetCompletionTokenCount(), details)
 }

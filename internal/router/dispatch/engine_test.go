@@ -85,7 +85,7 @@ func (e *testEngine) runAttempt(started *testAttempt) {
 	}
 	end := &workerv1.End{PromptTokenCount: 100}
 	if e.hasPrefixCache {
-		end.CachedTokenCount = 5
+		end.CachedTokenCount = new(uint32(5))
 	}
 	e.deliver(func() { started.sendEnd(end) })
 }

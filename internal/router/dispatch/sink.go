@@ -70,7 +70,11 @@ type Result struct {
 
 // Usage is a request's token counts. After success they are the engine's. Otherwise
 // they are the tokens that were streamed, and the prompt's if the engine reported them.
-type Usage struct{ PromptTokenCount, CachedTokenCount, OutputTokenCount uint32 }
+type Usage struct {
+	PromptTokenCount, OutputTokenCount uint32
+	// CachedTokenCount is nil unless the engine has reported it.
+	CachedTokenCount *uint32
+}
 
 // FailureCode is the stable name under which clients and metrics see a Failure.
 type FailureCode string

@@ -171,7 +171,7 @@ func (s *Stream) forwardEnd(end *workerv1.End) {
 	case s.response.phase == phaseHeld:
 		s.response.hold.end = end
 	case end.GetErrorCode() == workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED:
-		usage := Usage{end.GetPromptTokenCount(), end.GetCachedTokenCount(), cmp.Or(end.GetCompletionTokenCount(), s.response.tokenCount)}
+		usage := Usage{end.GetPromptTokenCount(), cmp.Or(end.GetCompletionTokenCount(), s.response.tokenCount), end.CachedTokenCount}
 		s.finish(Result{End: end, Usage: usage})
 	default:
 		s.finish(Result{Failure: newEngineFailure(end), End: end, Usage: s.response.getPartialUsage()})

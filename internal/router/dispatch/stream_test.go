@@ -36,10 +36,10 @@ func TestTokensPrecedeTheEndAndUsageIsTheEngines(t *testing.T) {
 		f.addWorker(2, digest1)
 		client, first := f.openStream()
 		first.sendTokens("b")
-		first.sendEnd(&workerv1.End{Body: []byte("end"), PromptTokenCount: 9, CachedTokenCount: 4, CompletionTokenCount: 3})
+		first.sendEnd(&workerv1.End{Body: []byte("end"), PromptTokenCount: 9, CachedTokenCount: new(uint32(4)), CompletionTokenCount: 3})
 		first.sendTokens("late")
 		client.requireReceived("epoch1 a b ok")
-		require.Equal(t, Usage{9, 4, 3}, client.usage)
+		require.Equal(t, Usage{9, 3, new(uint32(4))}, client.usage)
 
 		client, second := f.openStream()
 		second.sendTokens("b")

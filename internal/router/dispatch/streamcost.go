@@ -44,6 +44,7 @@ func (s *Stream) endPrefill(started *attempt, now time.Time) {
 func (s *Stream) recordDecoding(usage Usage) {
 	if intervalCount := int(s.response.tokenCount) - int(s.firstTokenCount); !s.firstTokenAt.IsZero() && intervalCount > 0 {
 		s.services.prefill.RecordDecoding(intervalCount, s.lastProgressAt.Sub(s.firstTokenAt))
-		s.services.prefill.RecordUsage(usage.PromptTokenCount, usage.CachedTokenCount)
+		// vLLM omits a count of 0.
+		s.services.prefill.RecordUsage(usage.PromptTokenCount, *cmp.Or(usage.CachedTokenCount, new(uint32)))
 	}
 }

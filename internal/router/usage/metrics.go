@@ -118,7 +118,7 @@ func (m *metrics) countRequestLocked(request Request) {
 	}
 	if request.Epoch != 0 || request.PromptTokenCount > 0 {
 		m.tokens.WithLabelValues(key, version, "prompt").Add(float64(request.PromptTokenCount))
-		m.tokens.WithLabelValues(key, version, "cached").Add(float64(request.CachedTokenCount))
+		m.tokens.WithLabelValues(key, version, "cached").Add(float64(request.getCachedTokenCount()))
 		m.tokens.WithLabelValues(key, version, "output").Add(float64(request.OutputTokenCount))
 	}
 }

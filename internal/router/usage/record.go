@@ -29,7 +29,7 @@ func appendRecord(line []byte, request *Request, router pki.Identity) []byte {
 	line = appendField(line, "outcome", true, request.Code, appendText)
 	line = appendField(line, "request_bytes", request.BodySize > 0, request.BodySize, appendCount)
 	line = appendField(line, "prompt_tokens", hasPromptCount, request.PromptTokenCount, appendCount)
-	line = appendField(line, "cached_tokens", hasPromptCount && request.Code == CodeSuccess, request.CachedTokenCount, appendCount)
+	line = appendField(line, "cached_tokens", request.CachedTokenCount != nil, request.getCachedTokenCount(), appendCount)
 	line = appendField(line, "output_tokens", true, request.OutputTokenCount, appendCount)
 	line = appendField(line, "queue_seconds", true, request.QueueDuration, appendSeconds)
 	line = appendField(line, "first_token_seconds", !request.FirstTokenAt.IsZero(), request.FirstTokenAt.Sub(request.ReceivedAt), appendSeconds)

@@ -3,6 +3,7 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -43,7 +44,9 @@ type Request struct {
 	// BodySize is the decoded size of a valid body, or 0. It measures a prompt that no engine has counted.
 	BodySize uint32
 	// PromptTokenCount is 0 if the engine has not reported it.
-	PromptTokenCount, CachedTokenCount, OutputTokenCount uint32
+	PromptTokenCount, OutputTokenCount uint32
+	// CachedTokenCount is nil if the engine has not reported it.
+	CachedTokenCount *uint32
 	// FirstTokenAt is zero unless output was streamed.
 	ReceivedAt, FirstTokenAt, EndedAt time.Time
 	// QueueDuration is the time that the request spent in this router's wait queue.
@@ -51,6 +54,8 @@ type Request struct {
 	// Uncounted is the only field with content. The Recorder passes it to no log.
 	Uncounted UncountedPrompt
 }
+
+func (r *Request) getCachedTokenCount() uint32 { return *cmp.Or(r.CachedTokenCount, new(uint32)) }
 
 func (r *Request) computeInterTokenLatency() (_ time.Duration, exists bool) {
 	if r.FirstTokenAt.IsZero() || r.OutputTokenCount < 2 {

@@ -68,8 +68,8 @@ func NewRelay(request *workerv1.Request, sink Sink, tokenIDField *TokenIDField) 
 }
 
 // SetPromptUsage takes the counts that an engine reports before a stream's first event.
-// Routers record tokenCount even if the stream is canceled.
-func (r *Relay) SetPromptUsage(tokenCount, cachedTokenCount uint32) {
+// Routers record tokenCount even if the stream is canceled. cachedTokenCount is nil if it is unknown.
+func (r *Relay) SetPromptUsage(tokenCount uint32, cachedTokenCount *uint32) {
 	r.end.PromptTokenCount, r.end.CachedTokenCount, r.openingPromptCount = tokenCount, cachedTokenCount, tokenCount
 }
 

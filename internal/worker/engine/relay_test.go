@@ -127,6 +127,15 @@ func TestRepeatedChunkAllocatesNothing(t *testing.T) {
 	}))
 }
 
+func TestCacheHitsAreUnknownUnlessTheEngineReportsThem(t *testing.T) {
+	for details, expected := range map[string]*uint32{`null`: nil, `{"cached_tokens":null}`: nil, `{"cached_tokens":0}`: new(uint32)} {
+		relay := NewRelay(newTestRequest(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS), &bufferSink{}, nil)
+		relay.WriteEvent("", []byte(formatChunk("", `"finish_reason":"stop"`)))
+		relay.WriteEvent("", []byte(`{"choices":[],"usage":{"prompt_tokens":5,"completion_tokens":3,"prompt_tokens_details":`+details+`}}`))
+		require.Equal(t, expected, relay.WriteEvent("", []byte(openaiwire.DoneData)).CachedTokenCount, details)
+	}
+}
+
 func TestUsageIsReadEvenIfTheClientDoesNotGetIt(t *testing.T) {
 	request := newTestRequest(workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS)
 	request.IncludesUsage = false
@@ -134,7 +143,7 @@ func TestUsageIsReadEvenIfTheClientDoesNotGetIt(t *testing.T) {
 	relay.WriteEvent("", []byte(formatChunk("", `"finish_reason":"stop"`)))
 	relay.WriteEvent("", []byte(`{"choices":[],"usage":{"prompt_tokens":5,"completion_tokens":3,"prompt_tokens_details":{"cached_tokens":4}}}`))
 	end := relay.WriteEvent("", []byte(openaiwire.DoneData))
-	require.Equal(t, []uint32{5, 4, 3}, []uint32{end.PromptTokenCount, end.CachedTokenCount, end.CompletionTokenCount})
+	require.Equal(t, []uint32{5, 4, 3}, []uint32{end.PromptTokenCount, end.GetCachedTokenCount(), end.CompletionTokenCount})
 	require.NotContains(t, string(end.Body), "usage")
 }
 

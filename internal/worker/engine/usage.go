@@ -9,13 +9,18 @@ import (
 )
 
 // usageCounts is the tokens of an engine's usage object.
-type usageCounts struct{ prompt, cached, completion uint32 }
+type usageCounts struct {
+	prompt, cached, completion uint32
+	// hasCached means that the engine has reported cached, which is otherwise 0.
+	hasCached bool
+}
 
 func parseUsage(usage gjson.Result) usageCounts {
 	getCount := func(completionPath, responsePath string) uint32 {
 		return uint32(cmp.Or(usage.Get(completionPath).Uint(), usage.Get(responsePath).Uint()))
 	}
 	return usageCounts{
+		hasCached:  usage.Get("prompt_tokens_details.cached_tokens").Type == gjson.Number || usage.Get("input_tokens_details.cached_tokens").Type == gjson.Number,
 		prompt:     getCount("prompt_tokens", "input_tokens"),
 		cached:     getCount("prompt_tokens_details.cached_tokens", "input_tokens_details.cached_tokens"),
 		completion: getCount("completion_tokens", "output_tokens"),
@@ -26,6 +31,7 @@ func parseUsage(usage gjson.Result) usageCounts {
 func (u *usageCounts) replaceTerm(removed, added usageCounts) {
 	u.prompt += added.prompt - removed.prompt
 	u.cached += added.cached - removed.cached
+	u.hasCached = u.hasCached || added.hasCached
 	u.completion += added.completion - removed.completion
 }
 
@@ -59,5 +65,8 @@ func (r *Relay) addUsage(usage gjson.Result, choices []gjson.Result) {
 }
 
 func (r *Relay) setUsage(counts usageCounts) {
-	r.end.PromptTokenCount, r.end.CachedTokenCount, r.end.CompletionTokenCount = counts.prompt, cmp.Or(counts.cached, r.end.CachedTokenCount), counts.completion
+	r.end.PromptTokenCount, r.end.CompletionTokenCount = counts.prompt, counts.completion
+	if counts.hasCached {
+		r.end.CachedTokenCount = new(cmp.Or(counts.cached, r.end.GetCachedTokenCount()))
+	}
 }

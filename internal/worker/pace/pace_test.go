@@ -108,7 +108,7 @@ func TestUnstreamedResponsesGiveAPace(t *testing.T) {
 	for range 5 {
 		unstreamed := e.startRequest(4000, false)
 		e.now = e.now.Add(100 * decodeStep)
-		if measured := e.EndRequest(e.now, unstreamed, &workerv1.End{PromptTokenCount: 999, CachedTokenCount: 500, CompletionTokenCount: 100}); measured != nil {
+		if measured := e.EndRequest(e.now, unstreamed, &workerv1.End{PromptTokenCount: 999, CachedTokenCount: new(uint32(500)), CompletionTokenCount: 100}); measured != nil {
 			e.paces = append(e.paces, measured)
 		}
 	}

@@ -68,7 +68,7 @@ func (b *batcher) runSteps() {
 		time.Sleep(time.Until(endTime))
 		for _, next := range advanced {
 			if owner := next.Owner; owner.ctx.Err() == nil {
-				owner.usage.CachedTokenCount = min(uint32(next.CachedTokenCount), owner.usage.PromptTokenCount)
+				*owner.usage.CachedTokenCount = min(uint32(next.CachedTokenCount), owner.usage.PromptTokenCount)
 				owner.emitToken()
 			}
 		}

@@ -205,7 +205,7 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 	if request.OnlyIfResumable && !isResumable {
 		return nil, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, "the request has only_if_resumable, and its stream could not resume")
 	}
-	usage := &workerv1.End{}
+	usage := &workerv1.End{CachedTokenCount: new(uint32)}
 	seeds, cacheKeys := make([]seed, len(prompts)), make([][]uint64, len(prompts))
 	for index, prompt := range prompts {
 		usage.PromptTokenCount += countTokens(len(prompt))
@@ -224,11 +224,11 @@ func (i *instance) newSequence(ctx context.Context, request *workerv1.Request, s
 		next.writer = &embeddingWriter{relay: engine.NewRelay(request, sink, nil), seeds: seeds, isBase64: body.EncodingFormat == "base64"}
 	case workerv1.Endpoint_ENDPOINT_RESPONSES:
 		relay := engine.NewRelay(request, sink, nil)
-		relay.SetPromptUsage(usage.PromptTokenCount, usage.CachedTokenCount)
+		relay.SetPromptUsage(usage.PromptTokenCount, nil)
 		next.writer = &messageWriter{relay: relay, request: request, seed: seeds[0]}
 	default:
 		writer := newCompletionWriter(request, sink, seeds[0], choiceCount, isResumable)
-		writer.relay.SetPromptUsage(usage.PromptTokenCount, usage.CachedTokenCount)
+		writer.relay.SetPromptUsage(usage.PromptTokenCount, nil)
 		next.writer = writer
 	}
 	return next, nil

@@ -140,16 +140,16 @@ func TestPrefixCacheIsBoundedAndNotSharedBetweenVersions(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		coldText, _, coldDuration := runRequest(t, first, request)
 		warmText, end, warmDuration := runRequest(t, first, request)
-		require.EqualValues(t, 96, end.CachedTokenCount)
+		require.EqualValues(t, 96, end.GetCachedTokenCount())
 		require.Equal(t, 96*time.Millisecond, coldDuration-warmDuration)
 		require.Equal(t, coldText, warmText)
 
 		_, end, _ = runRequest(t, second, request)
-		require.Zero(t, end.CachedTokenCount)
+		require.Zero(t, end.GetCachedTokenCount())
 
 		runRequest(t, first, newCompletion(strings.Repeat("else", 128)))
 		_, end, _ = runRequest(t, first, request)
-		require.EqualValues(t, 160-128, end.CachedTokenCount)
+		require.EqualValues(t, 160-128, end.GetCachedTokenCount())
 	})
 }
 

@@ -25,10 +25,10 @@ func (i *instance) prefillSequence(ctx context.Context, next *sequence) error {
 	}
 	defer i.engine.prefillSlots.Release(1)
 	for _, keys := range next.cacheKeys {
-		next.usage.CachedTokenCount += i.cache.countCachedTokens(keys)
+		*next.usage.CachedTokenCount += i.cache.countCachedTokens(keys)
 	}
 	if rate := i.engine.config.PrefillRate; rate > 0 {
-		tokenCount := next.usage.PromptTokenCount - next.usage.CachedTokenCount + next.tokenIndex
+		tokenCount := next.usage.PromptTokenCount - next.usage.GetCachedTokenCount() + next.tokenIndex
 		if err := backoff.Sleep(ctx, i.scaleDuration(time.Duration(float64(tokenCount)/rate*float64(time.Second)))); err != nil {
 			return err
 		}

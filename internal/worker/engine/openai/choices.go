@@ -103,8 +103,11 @@ func joinChoices(responses []string, choiceCount int) string {
 			promptCount, cachedCount = promptCount+usage.Get("prompt_tokens").Int(), cachedCount+usage.Get("prompt_tokens_details.cached_tokens").Int()
 		}
 	}
-	usage := fmt.Sprintf(`{"completion_tokens":%d,"prompt_tokens":%d,"total_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
-		completionCount, promptCount, promptCount+completionCount, cachedCount)
+	total := &workerv1.End{PromptTokenCount: uint32(promptCount), CompletionTokenCount: uint32(completionCount)}
+	if gjson.Get(responses[0], "usage.prompt_tokens_details.cached_tokens").Type == gjson.Number {
+		total.CachedTokenCount = new(uint32(cachedCount))
+	}
+	usage := openaiwire.FormatUsage(total)
 	return string(openaiwire.AppendEditedObject(nil, responses[0],
 		openaiwire.Member{Name: "choices", Value: "[" + strings.Join(choices, ",") + "]"}, openaiwire.Member{Name: "usage", Value: usage}))
 }

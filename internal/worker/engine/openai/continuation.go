@@ -180,8 +180,8 @@ func (c *continuation) handleEvent(_ string, data []byte) *workerv1.End {
 	if chunk.Get("error").Type != gjson.Null {
 		return engine.NewEngineError(0, []byte(chunk.Raw))
 	}
-	if cached := chunk.Get("usage.prompt_tokens_details.cached_tokens"); cached.Exists() {
-		c.end.CachedTokenCount = min(uint32(cached.Uint()), c.end.PromptTokenCount)
+	if cached := chunk.Get("usage.prompt_tokens_details.cached_tokens"); cached.Type == gjson.Number {
+		c.end.CachedTokenCount = new(min(uint32(cached.Uint()), c.end.PromptTokenCount))
 	}
 	c.end.FinishReason = cmp.Or(chunk.Get("choices.0.finish_reason").Str, c.end.FinishReason)
 	text, eventTokenIDs := chunk.Get("choices.0.text").Str, c.tokenIDField.AppendFromChunk(nil, chunk)

@@ -128,7 +128,7 @@ func requirePromptUsageInPreludes(t *testing.T, server *client) {
 		require.Positive(t, end.PromptTokenCount)
 		if strings.Contains(members, longPrompt) && (server.plugin.reportsUsage || server.model.Owner == llamaOwner) {
 			_, end = runStream(t, server, request)
-			require.Positive(t, end.CachedTokenCount)
+			require.Positive(t, end.GetCachedTokenCount())
 		}
 	}
 }

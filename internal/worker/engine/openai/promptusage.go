@@ -85,7 +85,7 @@ func extractLlamaProgress(relay *engine.Relay, _ string, data []byte) []byte {
 		return data
 	}
 	progress := gjson.GetBytes(data, "prompt_progress")
-	relay.SetPromptUsage(uint32(progress.Get("total").Uint()), uint32(progress.Get("cache").Uint()))
+	relay.SetPromptUsage(uint32(progress.Get("total").Uint()), new(uint32(progress.Get("cache").Uint())))
 	return nil
 }
 
@@ -111,7 +111,7 @@ func extractContinuousUsage(relay *engine.Relay, _ string, data []byte) []byte {
 		return data
 	}
 	if !relay.HasPromptUsage() && !relay.HasSeveralPrompts() {
-		relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), 0)
+		relay.SetPromptUsage(uint32(usage.Get("prompt_tokens").Uint()), nil)
 	}
 	relay.SetChoiceCount(gjson.GetBytes(data, "choices.0.index").Int(), int(usage.Get("completion_tokens").Int()))
 	return slices.Concat(data[:usage.Index], []byte("null"), data[usage.Index+len(usage.Raw):])

@@ -38,8 +38,8 @@ const JoinedEvent = "gulmora.joined"
 
 // Start is the data of a StartEvent.
 type Start struct {
-	PromptTokenCount uint32 `json:"prompt_tokens"`
-	CachedTokenCount uint32 `json:"cached_tokens"`
+	PromptTokenCount uint32  `json:"prompt_tokens"`
+	CachedTokenCount *uint32 `json:"cached_tokens"`
 	// PromptChecksum is the CRC-32 of the prompt's token IDs, each in 4 little-endian bytes, in decimal. It needs IsReplayable.
 	PromptChecksum string `json:"prompt_checksum"`
 	// IsReplayable means that a replay continues this response exactly.
