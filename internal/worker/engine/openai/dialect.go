@@ -3,7 +3,6 @@ package openai
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -95,7 +94,7 @@ var (
 // certain to equal the rest of an uninterrupted one.
 func (c *call) selectDialect(body clientBody) *dialect {
 	selected := dialects[c.model.Owner]
-	if selected == nil || !c.defaults.allowsContinuation || !c.request.IsStreamed || selected.tokenIDFields[c.request.Endpoint] == nil || !hasOneTextPrompt(body) {
+	if selected == nil || !c.defaults.allowsContinuation || !c.request.IsStreamed || selected.tokenIDFields[c.request.Endpoint] == nil || !body.hasOneTextPrompt() {
 		return nil
 	}
 	if c.samplesWithSeed(body) || c.defaults.forbidsChatContinuation && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
@@ -135,31 +134,6 @@ func isDefaultValue(name string, value gjson.Result) bool {
 	default:
 		return false
 	}
-}
-
-// hasOneTextPrompt is false for a batch of prompts, and for images and other
-// content that token IDs do not describe.
-func hasOneTextPrompt(body clientBody) bool {
-	if second := body.members["prompt"].Get("1"); body.members["prompt"].IsArray() && second.Exists() && second.Type != gjson.Number {
-		return false
-	}
-	for _, name := range []string{"messages", "input"} {
-		for _, message := range body.members[name].ForEach {
-			if content := message.Get("content"); content.IsArray() && !hasOnlyText(content) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-func hasOnlyText(parts gjson.Result) bool {
-	for _, part := range parts.ForEach {
-		if !strings.HasSuffix(part.Get("type").Str, "text") {
-			return false
-		}
-	}
-	return true
 }
 
 // fetchVLLMPromptIDs runs the request for one token. Unlike /tokenize, that applies

@@ -20,7 +20,7 @@ func (c *client) CountPromptTokens(ctx context.Context, request *workerv1.Reques
 	switch prompts := listPrompts(request.Endpoint, body); {
 	case c.model.Owner == llamaOwner && len(prompts) > 1 && len(prompts) <= maxSplitCount:
 		return counting.fetchLlamaBatchCount(ctx, prompts)
-	case request.Endpoint == workerv1.Endpoint_ENDPOINT_EMBEDDINGS || body.hasExcessMembers || !hasOneTextPrompt(body):
+	case request.Endpoint == workerv1.Endpoint_ENDPOINT_EMBEDDINGS || body.hasExcessMembers || !body.hasOneTextPrompt():
 		return 0
 	case c.plugin.reportsUsage:
 		return counting.fetchPluginCount(ctx, body)

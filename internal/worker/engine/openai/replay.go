@@ -29,7 +29,7 @@ func (c *call) canReplay(body clientBody) bool {
 	isSet := func(name string) bool { return !isDefaultValue(name, body.members[name]) }
 	hasGrammar := slices.ContainsFunc(grammarMembers, isSet) || !isDefaultValue("response_format", body.members["text"].Get("format"))
 	// The engine itself runs a tool that is not a function.
-	return c.plugin.replays && c.request.IsStreamed && hasOneTextPrompt(body) && !body.members["tools"].Get(`#(type!="function")`).Exists() &&
+	return c.plugin.replays && c.request.IsStreamed && body.hasOneTextPrompt() && !body.members["tools"].Get(`#(type!="function")`).Exists() &&
 		!body.members["stream_options"].Get("continuous_usage_stats").Bool() && !slices.ContainsFunc(unreplayableMembers, isSet) &&
 		(c.plugin.replaysGrammars || !hasGrammar) && !c.samplesWithSeed(body)
 }

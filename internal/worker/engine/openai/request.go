@@ -2,6 +2,7 @@ package openai
 
 import (
 	"strconv"
+	"sync"
 	"unsafe"
 
 	"github.com/tidwall/gjson"
@@ -27,6 +28,8 @@ type clientBody struct {
 	members map[string]gjson.Result
 	// hasExcessMembers means that members has only the first maxMemberCount.
 	hasExcessMembers bool
+	// hasOneTextPrompt evaluates isOneTextPrompt at most once.
+	hasOneTextPrompt func() bool
 }
 
 // parseClientBody does not copy encoded, which can be large and lives as long as the stream. It must not change.
@@ -39,6 +42,7 @@ func parseClientBody(encoded []byte) clientBody {
 		}
 		body.members[name.Str] = value
 	}
+	body.hasOneTextPrompt = sync.OnceValue(func() bool { return isOneTextPrompt(body.members) })
 	return body
 }
 
