@@ -37,6 +37,9 @@ func (a assessment) measureFleet() *measuredFleet {
 	a.progress.hasClientIDs = a.progress.hasClientIDs || a.rollout.GetRequiresCanary() || a.demand.hasClientIDs()
 	fleet.IdleDuration, fleet.HasClientIDs = a.demand.getIdleDuration(a.now), a.progress.hasClientIDs
 	fleet.assignRoles(desired)
+	memberCount := len(desired.GetRegistry().GetMembers())
+	fleet.Workers, fleet.workerNames = make([]planner.Worker, 0, memberCount), make([]string, 0, memberCount)
+	fleet.loadForecasts, fleet.incomingReports = make([]loadForecast, 0, memberCount), make([]*controlv1.WorkerVersion, 0, memberCount)
 	for _, site := range a.gate.Sites {
 		workers := a.listSiteWorkers(site.Site, a.now)
 		slices.SortFunc(workers, func(first, second siteWorker) int {

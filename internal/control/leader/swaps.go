@@ -65,6 +65,7 @@ func formatWitnesses(version *controlv1.VersionRecord) string {
 func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 	desired := l.state.GetDesiredState()
 	fleet := swapcheck.Fleet{Desired: desired, IsRollingOut: l.state.GetIncomingRollout() != nil || len(desired.GetAssignments()) > 0}
+	fleet.Workers = make([]swapcheck.Worker, 0, len(desired.GetRegistry().GetMembers()))
 	var occupiedSlots float64
 	for _, site := range l.state.ListSites() {
 		occupiedSlots += float64(l.getSiteView(site, now).report.GetActiveStreams())
@@ -80,9 +81,6 @@ func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 			fleet.Workers = append(fleet.Workers, worker)
 		}
 	}
-	slices.SortFunc(fleet.Workers, func(first, second swapcheck.Worker) int {
-		return cmp.Compare(first.Member.GetName(), second.Member.GetName())
-	})
 	fleet.StreamCount, fleet.SlackShare = max(l.demand.SumDemand(core.GetAllCohorts()).GetStreamCount(), occupiedSlots), l.config.CapacitySlack
 	return fleet
 }

@@ -87,7 +87,7 @@ func (j *Job) selectFreshStarts(votes *tally, version *controlv1.VersionRecord) 
 			running = append(running, load)
 		}
 	}
-	if waiting := slices.DeleteFunc(votes.listDissents(kindSwap), func(load workerLoad) bool { return !votes.isWaiting(load) }); len(waiting) > 0 && !version.GetIsAgreed() {
+	if waiting := selectLoads(votes.listDissents(kindSwap), workerLoad.isWaiting); len(waiting) > 0 && !version.GetIsAgreed() {
 		j.waits.renew(newRowKey(votes.scope, votes.digest), j.now)
 		if loadingCount, _ := j.countReferences(votes.stored, votes.digest); loadingCount == 0 {
 			running = addConfirmers(running, waiting)
@@ -99,11 +99,6 @@ func (j *Job) selectFreshStarts(votes *tally, version *controlv1.VersionRecord) 
 		starts = append(starts, &controlv1.FreshStart{Worker: load.worker.getName(), LoadId: load.GetId()})
 	}
 	return starts
-}
-
-// isWaiting reports whether the engine of load waits for the table.
-func (t *tally) isWaiting(load workerLoad) bool {
-	return load.hasEngine() && load.getVersion().GetState() == controlv1.VersionState_VERSION_STATE_LOADING
 }
 
 // findRunningStart returns the load that start replaces, unless that start has ended or will not happen.
@@ -141,7 +136,7 @@ func addConfirmers(running, waiting []workerLoad) []workerLoad {
 // selectArbiter returns at most one serving engine whose restart can decide a disagreement: a swapped one if the row is agreed, and otherwise one of
 // only two workers. It ignores the load, because a wait is better than a wrong answer, but another engine of the version must take requests meanwhile.
 func (t *tally) selectArbiter(isAgreed bool) []workerLoad {
-	serving := slices.DeleteFunc(slices.Clone(t.versionLoads), func(load workerLoad) bool { return !load.isServing() })
+	serving := selectLoads(t.versionLoads, workerLoad.isServing)
 	dissents := t.listDissents(kindStart)
 	// If loads are not reproducible, the last two workers of an outgoing version always differ, and the rollout needs their slots.
 	isOutgoing := t.fleet.IsRollingOut && !bytes.Equal(t.digest, controlapi.GetIncomingVersion(t.fleet.Desired).GetDigest())
@@ -150,7 +145,7 @@ func (t *tally) selectArbiter(isAgreed bool) []workerLoad {
 	}
 	starts := selectKind(t.versionLoads, kindStart)
 	for _, load := range serving {
-		startCount := len(slices.DeleteFunc(slices.Clone(starts), func(start workerLoad) bool { return start.worker != load.worker }))
+		startCount := len(selectLoads(starts, func(start workerLoad) bool { return start.worker == load.worker }))
 		hasSubstitute := slices.ContainsFunc(serving, func(other workerLoad) bool { return other.worker != load.worker && other.worker.Slots > 0 })
 		if hasSubstitute && (startCount == 0 || startCount == 1 && !isAgreed) {
 			return []workerLoad{load}

@@ -33,7 +33,7 @@ const (
 // Fleet is what the leader has measured.
 type Fleet struct {
 	Desired *controlv1.DesiredState
-	// Workers are the running workers, sorted by name.
+	// Workers are the running workers, in a stable order.
 	Workers []Worker
 	// StreamCount is the load, and SlackShare the share by which the slots should exceed it.
 	StreamCount, SlackShare float64
@@ -67,7 +67,12 @@ type Job struct {
 // ComputeUpdate returns the next log entry, or nil.
 func (j *Job) ComputeUpdate(fleet Fleet, now clock.Instant) *controlv1.UpdateReferences {
 	j.now = now
-	j.references = slices.DeleteFunc(slices.Clone(fleet.Workers), func(worker Worker) bool { return !worker.Member.GetReference() })
+	j.references = nil
+	for _, worker := range fleet.Workers {
+		if worker.Member.GetReference() {
+			j.references = append(j.references, worker)
+		}
+	}
 	update := &controlv1.UpdateReferences{}
 	scopes := fleet.listScopes()
 	for _, scope := range scopes {

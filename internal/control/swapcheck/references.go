@@ -122,10 +122,13 @@ func (j *Job) selectReferences(fleet Fleet, scopes []*scopeView) (selected []*Wo
 	if j.now < j.selectableAt || len(j.references) < len(ListReferenceWorkers(fleet.Desired)) || slices.ContainsFunc(j.references, isStartingReference) {
 		return nil
 	}
+	if !slices.ContainsFunc(scopes, func(scope *scopeView) bool { return scope.countMissingReferences(j.references) > 0 }) {
+		return nil
+	}
 	sites, spareSlots := fleet.measureSites()
 	for _, scope := range scopes {
-		candidates, shortfall := scope.listReferenceCandidates(j.references)
-		for ; shortfall > 0; shortfall-- {
+		candidates := scope.listReferenceCandidates()
+		for range scope.countMissingReferences(j.references) {
 			candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
 				return worker.Slots >= spareSlots || sites[worker.Member.GetSite()].servingCount <= minSiteWorkerCount || slices.Contains(selected, worker)
 			})
@@ -143,24 +146,27 @@ func (j *Job) selectReferences(fleet Fleet, scopes []*scopeView) (selected []*Wo
 
 func isStartingReference(worker Worker) bool { return worker.Report.GetReference().GetScope() == nil }
 
-// listReferenceCandidates returns the workers that could become references of the scope, and how many should.
-func (s *scopeView) listReferenceCandidates(references []Worker) (candidates []*Worker, shortfall int) {
-	failures := s.stored.GetReferenceFailures()
-	if s.stored.GetBanReason() != "" || len(failures) >= maxFailureCount || len(failures) >= maxUnqualifiedFailureCount && !s.stored.GetHasQualifiedReference() {
-		return nil, 0
-	}
+func (s *scopeView) listReferenceCandidates() (candidates []*Worker) {
 	for _, load := range s.listLoads(s.fleet.Desired.GetCurrent().GetDigest()) {
-		if worker := load.worker; load.isServing() && worker.Slots > 0 && !worker.Member.GetReference() && !hasFailed(failures, worker) {
+		if worker := load.worker; load.isServing() && worker.Slots > 0 && !worker.Member.GetReference() && !hasFailed(s.stored.GetReferenceFailures(), worker) {
 			candidates = append(candidates, worker)
 		}
 	}
-	shortfall = min(s.workerCount/workersPerReference, ConfirmerCount)
+	return candidates
+}
+
+func (s *scopeView) countMissingReferences(references []Worker) int {
+	failureCount := len(s.stored.GetReferenceFailures())
+	if s.stored.GetBanReason() != "" || failureCount >= maxFailureCount || failureCount >= maxUnqualifiedFailureCount && !s.stored.GetHasQualifiedReference() {
+		return 0
+	}
+	count := min(s.workerCount/workersPerReference, ConfirmerCount)
 	for _, worker := range references {
 		if controlapi.IsSameScope(worker.Report.GetReference().GetScope(), s.scope) {
-			shortfall--
+			count--
 		}
 	}
-	return candidates, shortfall
+	return count
 }
 
 type siteLoad struct {

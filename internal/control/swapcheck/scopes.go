@@ -14,7 +14,7 @@ type scopeView struct {
 	scope *controlv1.SwapScope
 	// stored is nil if the table lacks the scope.
 	stored *controlv1.ScopeRecord
-	// loads are sorted by worker name, and then by ID.
+	// loads are grouped by worker, and then sorted by ID.
 	loads []workerLoad
 	// workerCount is the number of workers with a load.
 	workerCount int
@@ -36,6 +36,11 @@ func (l workerLoad) getVersion() *controlv1.WorkerVersion {
 func (l workerLoad) hasEngine() bool { return l.getVersion().GetLoadId() == l.GetId() }
 
 func (l workerLoad) isServing() bool { return l.hasEngine() && controlapi.IsReady(l.getVersion()) }
+
+// isWaiting reports whether the load's engine waits for the table.
+func (l workerLoad) isWaiting() bool {
+	return l.hasEngine() && l.getVersion().GetState() == controlv1.VersionState_VERSION_STATE_LOADING
+}
 
 // listScopes returns at most controlapi.MaxScopeCount scopes that running workers have, first those that the
 // table has. The records of more would evict each other without end.
@@ -68,13 +73,8 @@ func (f Fleet) listScopes() (scopes []*scopeView) {
 	return append(stored, added...)[:min(len(scopes), controlapi.MaxScopeCount)]
 }
 
-func (s *scopeView) listLoads(digest []byte) (loads []workerLoad) {
-	for _, load := range s.loads {
-		if bytes.Equal(load.GetDigest(), digest) {
-			loads = append(loads, load)
-		}
-	}
-	return loads
+func (s *scopeView) listLoads(digest []byte) []workerLoad {
+	return selectLoads(s.loads, func(load workerLoad) bool { return bytes.Equal(load.GetDigest(), digest) })
 }
 
 // findStoredBan returns the reason of a ban that only a worker or a verdict of cluster version 5 has, or "".

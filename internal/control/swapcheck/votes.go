@@ -37,7 +37,7 @@ const (
 // candidate is a fingerprint, and every vote for it. A machine whose loads vary votes for several.
 type candidate struct {
 	fingerprint *controlv1.Fingerprint
-	// witnesses are distinct, and begin with the stored ones.
+	// witnesses are those of controlv1.Consensus, and begin with the stored ones.
 	witnesses []witness
 	// loads are the reported ones.
 	loads []workerLoad
@@ -60,7 +60,8 @@ type tally struct {
 	candidates    []*candidate
 	acceptedCount int
 	isAgreed      bool
-	// outlierCount is the number of machines whose latest start equals no other machine's load, and agreeingCount that of the other machines.
+	// outlierCount is the number of machines whose latest start equals no other machine's load, and agreeingCount that of the
+	// other machines. Both are 0 without a disagreement.
 	outlierCount, agreeingCount int
 }
 
@@ -84,11 +85,13 @@ func (s *scopeView) countVotes(digest []byte, hasQualifiedReference bool) *tally
 	for _, found := range t.candidates {
 		found.rank = max(found.rank, found.computeRank())
 	}
-	if winner := t.findTieWinner(); winner != nil {
-		winner.rank = max(winner.rank, rankRepeated)
+	if len(t.candidates) > 1 {
+		if winner := t.findTieWinner(); winner != nil {
+			winner.rank = max(winner.rank, rankRepeated)
+		}
+		slices.SortStableFunc(t.candidates, func(first, second *candidate) int { return cmp.Compare(second.rank, first.rank) })
+		t.countOutliers()
 	}
-	slices.SortStableFunc(t.candidates, func(first, second *candidate) int { return cmp.Compare(second.rank, first.rank) })
-	t.countOutliers()
 	t.selectAccepted()
 	return t
 }
@@ -101,7 +104,8 @@ func (t *tally) addVote(load workerLoad) {
 		index, t.candidates = len(t.candidates), append(t.candidates, &candidate{fingerprint: load.GetFingerprint()})
 	}
 	found, vote := t.candidates[index], witness{load.worker.getName(), load.GetKind()}
-	if found.loads = append(found.loads, load); !slices.Contains(found.witnesses, vote) {
+	found.loads = append(found.loads, load)
+	if names := found.listMachines(vote.kind); len(names) < controlapi.MaxWitnessCount && !slices.Contains(names, vote.worker) {
 		found.witnesses = append(found.witnesses, vote)
 	}
 }
@@ -139,8 +143,17 @@ func (c *candidate) computeRank() rank {
 	}
 }
 
+func selectLoads(loads []workerLoad, isSelected func(workerLoad) bool) (selected []workerLoad) {
+	for _, load := range loads {
+		if isSelected(load) {
+			selected = append(selected, load)
+		}
+	}
+	return selected
+}
+
 func selectKind(loads []workerLoad, kind controlv1.LoadKind) []workerLoad {
-	return slices.DeleteFunc(slices.Clone(loads), func(load workerLoad) bool { return load.GetKind() != kind })
+	return selectLoads(loads, func(load workerLoad) bool { return load.GetKind() == kind })
 }
 
 // findTieWinner returns the only fingerprint that a machine has repeated, once each of exactly two machines has started twice. Otherwise it returns
@@ -224,9 +237,7 @@ func (t *tally) newVersionRecord() *controlv1.VersionRecord {
 	for _, found := range t.listAccepted() {
 		consensus := &controlv1.Consensus{Fingerprint: found.fingerprint}
 		for _, vote := range found.witnesses {
-			if controlapi.CountWitnesses(consensus, vote.kind) < controlapi.MaxWitnessCount {
-				consensus.Witnesses = append(consensus.Witnesses, &controlv1.Witness{Worker: vote.worker, Kind: vote.kind})
-			}
+			consensus.Witnesses = append(consensus.Witnesses, &controlv1.Witness{Worker: vote.worker, Kind: vote.kind})
 		}
 		version.Accepted = append(version.Accepted, consensus)
 	}
@@ -235,7 +246,7 @@ func (t *tally) newVersionRecord() *controlv1.VersionRecord {
 
 // findVersionBan returns a reason if the swap to the version has failed on two machines, or on the only one, and has succeeded on none.
 func (t *tally) findVersionBan() string {
-	failed := slices.DeleteFunc(selectKind(t.versionLoads, kindSwap), func(load workerLoad) bool { return load.GetError() == "" })
+	failed := selectLoads(t.versionLoads, func(load workerLoad) bool { return load.GetError() != "" && load.GetKind() == kindSwap })
 	if len(failed) < min(minMachineCount, t.workerCount) || t.hasAcceptedVote(kindSwap) {
 		return ""
 	}

@@ -147,9 +147,8 @@ type DesiredState struct {
 	// The entry that set `client_ids_on_any_key` between waves, until every router that holds a lease has seen it.
 	// Otherwise 0. Meanwhile a request waits if the earlier rule would admit it at another epoch.
 	ClientIdFenceIndex uint64 `protobuf:"varint,61,opt,name=client_id_fence_index,json=clientIdFenceIndex,proto3" json:"client_id_fence_index,omitempty"`
-	// Absent unless a check is in progress.
-	SwapCheck *SwapCheck `protobuf:"bytes,110,opt,name=swap_check,json=swapCheck,proto3" json:"swap_check,omitempty"`
-	// Least recently changed first.
+	// Only leaders below cluster version 6 write these two.
+	SwapCheck    *SwapCheck     `protobuf:"bytes,110,opt,name=swap_check,json=swapCheck,proto3" json:"swap_check,omitempty"`
 	SwapVerdicts []*SwapVerdict `protobuf:"bytes,111,rep,name=swap_verdicts,json=swapVerdicts,proto3" json:"swap_verdicts,omitempty"`
 	// The reference table, least recently changed first. Empty below cluster version 6.
 	ReferenceTable []*ScopeRecord `protobuf:"bytes,112,rep,name=reference_table,json=referenceTable,proto3" json:"reference_table,omitempty"`

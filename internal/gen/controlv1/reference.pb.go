@@ -181,7 +181,7 @@ type ReferenceReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent until the engine runs.
 	Scope *SwapScope `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
-	// Why the engine has not started, or has stopped.
+	// Why the engine's start has failed. The leader then dismisses the worker.
 	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

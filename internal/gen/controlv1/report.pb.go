@@ -103,8 +103,7 @@ type WorkerReport struct {
 	DiskError string   `protobuf:"bytes,50,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	Process   *Process `protobuf:"bytes,90,opt,name=process,proto3" json:"process,omitempty"`
 	// How the worker loads a future version that has the profile of its present one. Absent without an engine.
-	NextLoad   *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
-	SwapSample *SwapSample   `protobuf:"bytes,111,opt,name=swap_sample,json=swapSample,proto3" json:"swap_sample,omitempty"`
+	NextLoad *LoadForecast `protobuf:"bytes,110,opt,name=next_load,json=nextLoad,proto3" json:"next_load,omitempty"`
 	// For each version of the desired state: the latest swap, the latest two starts and the latest load
 	// of a reference engine, whether or not their engines still run. Sorted by ID.
 	Loads []*EngineLoad `protobuf:"bytes,112,rep,name=loads,proto3" json:"loads,omitempty"`
@@ -220,13 +219,6 @@ func (x *WorkerReport) GetNextLoad() *LoadForecast {
 	return nil
 }
 
-func (x *WorkerReport) GetSwapSample() *SwapSample {
-	if x != nil {
-		return x.SwapSample
-	}
-	return nil
-}
-
 func (x *WorkerReport) GetLoads() []*EngineLoad {
 	if x != nil {
 		return x.Loads
@@ -283,17 +275,13 @@ type WorkerVersion struct {
 	Draining bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Present while the version is verified and not READY.
 	LoadForecast *LoadForecast `protobuf:"bytes,110,opt,name=load_forecast,json=loadForecast,proto3" json:"load_forecast,omitempty"`
-	Engine       *EngineReport `protobuf:"bytes,111,opt,name=engine,proto3" json:"engine,omitempty"`
 	// The EngineLoad whose engine holds the version, or 0. If the state is LOADING, the engine waits for the reference table.
 	LoadId uint64 `protobuf:"varint,112,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
 	// The version is FAILED because of an earlier load, and the worker loads it again only if it is assigned again.
 	// It is false after a wrong answer to a check, which must not get another chance.
 	AwaitsRetry bool `protobuf:"varint,140,opt,name=awaits_retry,json=awaitsRetry,proto3" json:"awaits_retry,omitempty"`
 	// The load is waiting only for the release's checks, which end at the commit in a site that has passed them.
-	IsChecking bool `protobuf:"varint,160,opt,name=is_checking,json=isChecking,proto3" json:"is_checking,omitempty"`
-	// The scope and the parameter digest of the latest start or confirmed swap that the worker stopped because of those parameters.
-	// It is absent once a start may serve.
-	RejectedLoad  *EngineReport `protobuf:"bytes,161,opt,name=rejected_load,json=rejectedLoad,proto3" json:"rejected_load,omitempty"`
+	IsChecking    bool `protobuf:"varint,160,opt,name=is_checking,json=isChecking,proto3" json:"is_checking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,13 +386,6 @@ func (x *WorkerVersion) GetLoadForecast() *LoadForecast {
 	return nil
 }
 
-func (x *WorkerVersion) GetEngine() *EngineReport {
-	if x != nil {
-		return x.Engine
-	}
-	return nil
-}
-
 func (x *WorkerVersion) GetLoadId() uint64 {
 	if x != nil {
 		return x.LoadId
@@ -424,13 +405,6 @@ func (x *WorkerVersion) GetIsChecking() bool {
 		return x.IsChecking
 	}
 	return false
-}
-
-func (x *WorkerVersion) GetRejectedLoad() *EngineReport {
-	if x != nil {
-		return x.RejectedLoad
-	}
-	return nil
 }
 
 // SiteReport is one router's view of its site.
@@ -1189,7 +1163,7 @@ var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\"gulmora/control/v1/reference.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xa1\x06\n" +
+	"\x1fgulmora/control/v1/report.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\"gulmora/control/v1/reference.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xe6\x05\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12=\n" +
 	"\bversions\x18\x02 \x03(\v2!.gulmora.control.v1.WorkerVersionR\bversions\x12'\n" +
@@ -1201,15 +1175,13 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x182 \x01(\tR\tdiskError\x125\n" +
 	"\aprocess\x18Z \x01(\v2\x1b.gulmora.control.v1.ProcessR\aprocess\x12=\n" +
-	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12?\n" +
-	"\vswap_sample\x18o \x01(\v2\x1e.gulmora.control.v1.SwapSampleR\n" +
-	"swapSample\x124\n" +
+	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x124\n" +
 	"\x05loads\x18p \x03(\v2\x1e.gulmora.control.v1.EngineLoadR\x05loads\x12A\n" +
 	"\treference\x18q \x01(\v2#.gulmora.control.v1.ReferenceReportR\treference\x128\n" +
 	"\tlost_bans\x18r \x03(\v2\x1b.gulmora.control.v1.SwapBanR\blostBans\x12%\n" +
 	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18d \x01(\x03R\tslotCount\"\x9e\x05\n" +
+	"slot_count\x18d \x01(\x03R\tslotCountJ\x04\bo\x10p\"\xaa\x04\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -1221,13 +1193,11 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
 	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
 	"\bdraining\x18\r \x01(\bR\bdraining\x12E\n" +
-	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x128\n" +
-	"\x06engine\x18o \x01(\v2 .gulmora.control.v1.EngineReportR\x06engine\x12\x17\n" +
+	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x12\x17\n" +
 	"\aload_id\x18p \x01(\x04R\x06loadId\x12\"\n" +
 	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\x12 \n" +
 	"\vis_checking\x18\xa0\x01 \x01(\bR\n" +
-	"isChecking\x12F\n" +
-	"\rrejected_load\x18\xa1\x01 \x01(\v2 .gulmora.control.v1.EngineReportR\frejectedLoad\"\xf0\b\n" +
+	"isCheckingJ\x04\bo\x10pJ\x06\b\xa1\x01\x10\xa2\x01\"\xf0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -1339,14 +1309,12 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	nil,                         // 14: gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
 	(*EpochRecord)(nil),         // 15: gulmora.control.v1.EpochRecord
 	(*LoadForecast)(nil),        // 16: gulmora.control.v1.LoadForecast
-	(*SwapSample)(nil),          // 17: gulmora.control.v1.SwapSample
-	(*EngineLoad)(nil),          // 18: gulmora.control.v1.EngineLoad
-	(*ReferenceReport)(nil),     // 19: gulmora.control.v1.ReferenceReport
-	(*SwapBan)(nil),             // 20: gulmora.control.v1.SwapBan
-	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
-	(*EngineReport)(nil),        // 22: gulmora.control.v1.EngineReport
-	(*EpochSamples)(nil),        // 23: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 24: gulmora.control.v1.TrafficReport
+	(*EngineLoad)(nil),          // 17: gulmora.control.v1.EngineLoad
+	(*ReferenceReport)(nil),     // 18: gulmora.control.v1.ReferenceReport
+	(*SwapBan)(nil),             // 19: gulmora.control.v1.SwapBan
+	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
+	(*EpochSamples)(nil),        // 21: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 22: gulmora.control.v1.TrafficReport
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
@@ -1354,32 +1322,29 @@ var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	15, // 2: gulmora.control.v1.WorkerReport.epoch_record:type_name -> gulmora.control.v1.EpochRecord
 	11, // 3: gulmora.control.v1.WorkerReport.process:type_name -> gulmora.control.v1.Process
 	16, // 4: gulmora.control.v1.WorkerReport.next_load:type_name -> gulmora.control.v1.LoadForecast
-	17, // 5: gulmora.control.v1.WorkerReport.swap_sample:type_name -> gulmora.control.v1.SwapSample
-	18, // 6: gulmora.control.v1.WorkerReport.loads:type_name -> gulmora.control.v1.EngineLoad
-	19, // 7: gulmora.control.v1.WorkerReport.reference:type_name -> gulmora.control.v1.ReferenceReport
-	20, // 8: gulmora.control.v1.WorkerReport.lost_bans:type_name -> gulmora.control.v1.SwapBan
-	0,  // 9: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	21, // 10: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
-	16, // 11: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
-	22, // 12: gulmora.control.v1.WorkerVersion.engine:type_name -> gulmora.control.v1.EngineReport
-	22, // 13: gulmora.control.v1.WorkerVersion.rejected_load:type_name -> gulmora.control.v1.EngineReport
-	1,  // 14: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	12, // 15: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	7,  // 16: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	23, // 17: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	24, // 18: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	13, // 19: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	14, // 20: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
-	6,  // 21: gulmora.control.v1.WorkerDelta.patches:type_name -> gulmora.control.v1.MessagePatch
-	1,  // 22: gulmora.control.v1.WorkerDelta.added:type_name -> gulmora.control.v1.WorkerReport
-	6,  // 23: gulmora.control.v1.MessagePatch.children:type_name -> gulmora.control.v1.MessagePatch
-	8,  // 24: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	21, // 25: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 5: gulmora.control.v1.WorkerReport.loads:type_name -> gulmora.control.v1.EngineLoad
+	18, // 6: gulmora.control.v1.WorkerReport.reference:type_name -> gulmora.control.v1.ReferenceReport
+	19, // 7: gulmora.control.v1.WorkerReport.lost_bans:type_name -> gulmora.control.v1.SwapBan
+	0,  // 8: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
+	20, // 9: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
+	16, // 10: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
+	1,  // 11: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	12, // 12: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	7,  // 13: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	21, // 14: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	22, // 15: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	13, // 16: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	14, // 17: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	6,  // 18: gulmora.control.v1.WorkerDelta.patches:type_name -> gulmora.control.v1.MessagePatch
+	1,  // 19: gulmora.control.v1.WorkerDelta.added:type_name -> gulmora.control.v1.WorkerReport
+	6,  // 20: gulmora.control.v1.MessagePatch.children:type_name -> gulmora.control.v1.MessagePatch
+	8,  // 21: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	20, // 22: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }

@@ -27,11 +27,9 @@ type SwapVerdict_Result int32
 
 const (
 	SwapVerdict_RESULT_UNSPECIFIED SwapVerdict_Result = 0
-	// Every sample has equaled a fresh start.
-	SwapVerdict_RESULT_PASSED SwapVerdict_Result = 1
-	// The check could not be completed. It is repeated for another version.
-	SwapVerdict_RESULT_INCOMPLETE SwapVerdict_Result = 2
-	// A sample differed from a fresh start. This is final.
+	SwapVerdict_RESULT_PASSED      SwapVerdict_Result = 1
+	SwapVerdict_RESULT_INCOMPLETE  SwapVerdict_Result = 2
+	// A swap differed from a fresh start. This is final.
 	SwapVerdict_RESULT_MISMATCHED SwapVerdict_Result = 3
 )
 
@@ -75,7 +73,7 @@ func (x SwapVerdict_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SwapVerdict_Result.Descriptor instead.
 func (SwapVerdict_Result) EnumDescriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{5, 0}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // LoadForecast is how a worker loads a version that it has verified.
@@ -89,9 +87,6 @@ type LoadForecast struct {
 	RestartReason string `protobuf:"bytes,3,opt,name=restart_reason,json=restartReason,proto3" json:"restart_reason,omitempty"`
 	// Why the files are not locked in host memory, so that a swap may read the disk.
 	HostMemoryProblem string `protobuf:"bytes,4,opt,name=host_memory_problem,json=hostMemoryProblem,proto3" json:"host_memory_problem,omitempty"`
-	// Set with `swaps` while no fresh start has confirmed the version in this scope. If the worker loads the
-	// version before one has, it swaps, samples and restarts the engine. `duration` includes that start, except in next_load.
-	UnconfirmedScope *SwapScope `protobuf:"bytes,5,opt,name=unconfirmed_scope,json=unconfirmedScope,proto3" json:"unconfirmed_scope,omitempty"`
 	// Set with `swaps`. `duration` includes no wait for the reference table. A worker of cluster version 5 omits it.
 	Scope *SwapScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Set with `swaps`: the latest start, which a confirmation without a reference engine costs. Absent if none is known.
@@ -158,13 +153,6 @@ func (x *LoadForecast) GetHostMemoryProblem() string {
 	return ""
 }
 
-func (x *LoadForecast) GetUnconfirmedScope() *SwapScope {
-	if x != nil {
-		return x.UnconfirmedScope
-	}
-	return nil
-}
-
 func (x *LoadForecast) GetScope() *SwapScope {
 	if x != nil {
 		return x.Scope
@@ -179,12 +167,12 @@ func (x *LoadForecast) GetStartDuration() *durationpb.Duration {
 	return nil
 }
 
-// SwapScope is what one verdict on swaps applies to.
+// SwapScope is the engines whose fingerprints are comparable.
 type SwapScope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of the engine's command, and of every file but the weights' values.
 	Profile []byte `protobuf:"bytes,1,opt,name=profile,proto3" json:"profile,omitempty"`
-	// The engine's build and device. It is empty, and matches any, until an engine has run.
+	// The engine's build and device.
 	Platform      string `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -234,136 +222,22 @@ func (x *SwapScope) GetPlatform() string {
 	return ""
 }
 
-// EngineReport describes an engine that is configured to swap, and loads or holds a version.
-type EngineReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Scope *SwapScope             `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
-	// The version came by a swap, and not with the engine's start.
-	Swapped bool `protobuf:"varint,2,opt,name=swapped,proto3" json:"swapped,omitempty"`
-	// After a swap, only the parameter digest. After a start, without the parts whose requests failed.
-	Fingerprint *Fingerprint `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// No verdict permits or forbids the engine's swaps.
-	NeedsCheck bool `protobuf:"varint,4,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`
-	// The engine's start has just begun, so a check costs no capacity.
-	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
-	// The worker has begun to confirm the version, and has not seen the verdict.
-	IsConfirming bool `protobuf:"varint,6,opt,name=is_confirming,json=isConfirming,proto3" json:"is_confirming,omitempty"`
-	// A mismatched verdict on `scope` that the worker has stored, and the desired state lacks.
-	LostMismatch *SwapVerdict `protobuf:"bytes,7,opt,name=lost_mismatch,json=lostMismatch,proto3" json:"lost_mismatch,omitempty"`
-	// The parameter digest of the engine that the worker has restarted for a tie-break on this version, or empty.
-	EarlierParameterDigest []byte `protobuf:"bytes,8,opt,name=earlier_parameter_digest,json=earlierParameterDigest,proto3" json:"earlier_parameter_digest,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
-}
-
-func (x *EngineReport) Reset() {
-	*x = EngineReport{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EngineReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EngineReport) ProtoMessage() {}
-
-func (x *EngineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EngineReport.ProtoReflect.Descriptor instead.
-func (*EngineReport) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *EngineReport) GetScope() *SwapScope {
-	if x != nil {
-		return x.Scope
-	}
-	return nil
-}
-
-func (x *EngineReport) GetSwapped() bool {
-	if x != nil {
-		return x.Swapped
-	}
-	return false
-}
-
-func (x *EngineReport) GetFingerprint() *Fingerprint {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return nil
-}
-
-func (x *EngineReport) GetNeedsCheck() bool {
-	if x != nil {
-		return x.NeedsCheck
-	}
-	return false
-}
-
-func (x *EngineReport) GetIsStarting() bool {
-	if x != nil {
-		return x.IsStarting
-	}
-	return false
-}
-
-func (x *EngineReport) GetIsConfirming() bool {
-	if x != nil {
-		return x.IsConfirming
-	}
-	return false
-}
-
-func (x *EngineReport) GetLostMismatch() *SwapVerdict {
-	if x != nil {
-		return x.LostMismatch
-	}
-	return nil
-}
-
-func (x *EngineReport) GetEarlierParameterDigest() []byte {
-	if x != nil {
-		return x.EarlierParameterDigest
-	}
-	return nil
-}
-
-// SwapCheck tells one worker to report a SwapSample, which must equal a fresh start.
+// SwapCheck is a check of cluster versions 4 and 5. Stored logs and snapshots have it.
 type SwapCheck struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index of the log entry that requested the check. In the sample of a confirmation it is random.
-	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Worker string `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	// The version.
-	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The worker samples the engine that it has swapped, and then restarts it. Otherwise it
-	// starts an engine with random weights, swaps that to the version, and awaits the verdict.
-	IsAudit bool `protobuf:"varint,4,opt,name=is_audit,json=isAudit,proto3" json:"is_audit,omitempty"`
-	// The audit is a confirmation: its engine has not served the version. A worker begins one by itself. In the
-	// desired state, this check tells the other workers of `scope` that hold two versions to wait for `worker`.
-	IsConfirmation bool       `protobuf:"varint,5,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
-	Scope          *SwapScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Worker         string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	Digest         []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	IsAudit        bool                   `protobuf:"varint,4,opt,name=is_audit,json=isAudit,proto3" json:"is_audit,omitempty"`
+	IsConfirmation bool                   `protobuf:"varint,5,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
+	Scope          *SwapScope             `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SwapCheck) Reset() {
 	*x = SwapCheck{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +249,7 @@ func (x *SwapCheck) String() string {
 func (*SwapCheck) ProtoMessage() {}
 
 func (x *SwapCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +262,7 @@ func (x *SwapCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapCheck.ProtoReflect.Descriptor instead.
 func (*SwapCheck) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SwapCheck) GetId() uint64 {
@@ -433,116 +307,25 @@ func (x *SwapCheck) GetScope() *SwapScope {
 	return nil
 }
 
-// SwapSample is the result of a worker's latest SwapCheck, until that has a verdict.
-type SwapSample struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Check       *SwapCheck             `protobuf:"bytes,1,opt,name=check,proto3" json:"check,omitempty"`
-	Scope       *SwapScope             `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
-	Fingerprint *Fingerprint           `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// Why there is no fingerprint.
-	Error        string               `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	SwapDuration *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
-	// The error is the worker's first in a confirmation of this version, and may be the machine's. It needs a second for a verdict.
-	IsFirstError  bool `protobuf:"varint,6,opt,name=is_first_error,json=isFirstError,proto3" json:"is_first_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SwapSample) Reset() {
-	*x = SwapSample{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SwapSample) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SwapSample) ProtoMessage() {}
-
-func (x *SwapSample) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SwapSample.ProtoReflect.Descriptor instead.
-func (*SwapSample) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *SwapSample) GetCheck() *SwapCheck {
-	if x != nil {
-		return x.Check
-	}
-	return nil
-}
-
-func (x *SwapSample) GetScope() *SwapScope {
-	if x != nil {
-		return x.Scope
-	}
-	return nil
-}
-
-func (x *SwapSample) GetFingerprint() *Fingerprint {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return nil
-}
-
-func (x *SwapSample) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-func (x *SwapSample) GetSwapDuration() *durationpb.Duration {
-	if x != nil {
-		return x.SwapDuration
-	}
-	return nil
-}
-
-func (x *SwapSample) GetIsFirstError() bool {
-	if x != nil {
-		return x.IsFirstError
-	}
-	return false
-}
-
-// SwapVerdict says whether the engines of a scope may swap.
+// SwapVerdict is the predecessor of ScopeRecord in cluster versions 4 and 5. Their workers still read it, and a mismatch becomes a ban.
 type SwapVerdict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Scope  *SwapScope             `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	Result SwapVerdict_Result     `protobuf:"varint,2,opt,name=result,proto3,enum=gulmora.control.v1.SwapVerdict_Result" json:"result,omitempty"`
 	// Why the result is not RESULT_PASSED.
-	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The latest check.
-	Check        *SwapCheck           `protobuf:"bytes,4,opt,name=check,proto3" json:"check,omitempty"`
-	SwapDuration *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
-	// What fresh starts of the latest checked versions held. Oldest first. With RESULT_PASSED, these are the confirmed versions.
-	References []*SwapReference `protobuf:"bytes,6,rep,name=references,proto3" json:"references,omitempty"`
-	// The parameters that at least two workers have loaded, or that have won a tie-break, with any result. If a version has some, no engine serves it with others.
-	Agreements []*SwapReference `protobuf:"bytes,7,rep,name=agreements,proto3" json:"agreements,omitempty"`
-	// Of the only two workers that have loaded a version, and differently, the one with these parameters restarts its engine once.
-	TieBreaks     []*SwapReference `protobuf:"bytes,8,rep,name=tie_breaks,json=tieBreaks,proto3" json:"tie_breaks,omitempty"`
+	Reason        string               `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Check         *SwapCheck           `protobuf:"bytes,4,opt,name=check,proto3" json:"check,omitempty"`
+	SwapDuration  *durationpb.Duration `protobuf:"bytes,5,opt,name=swap_duration,json=swapDuration,proto3" json:"swap_duration,omitempty"`
+	References    []*SwapReference     `protobuf:"bytes,6,rep,name=references,proto3" json:"references,omitempty"`
+	Agreements    []*SwapReference     `protobuf:"bytes,7,rep,name=agreements,proto3" json:"agreements,omitempty"`
+	TieBreaks     []*SwapReference     `protobuf:"bytes,8,rep,name=tie_breaks,json=tieBreaks,proto3" json:"tie_breaks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SwapVerdict) Reset() {
 	*x = SwapVerdict{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +337,7 @@ func (x *SwapVerdict) String() string {
 func (*SwapVerdict) ProtoMessage() {}
 
 func (x *SwapVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +350,7 @@ func (x *SwapVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapVerdict.ProtoReflect.Descriptor instead.
 func (*SwapVerdict) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SwapVerdict) GetScope() *SwapScope {
@@ -626,7 +409,7 @@ func (x *SwapVerdict) GetTieBreaks() []*SwapReference {
 	return nil
 }
 
-// SwapReference is the parameters that every engine of a scope must hold for a version.
+// SwapReference is the parameters of a version in a SwapVerdict.
 type SwapReference struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Digest          []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -637,7 +420,7 @@ type SwapReference struct {
 
 func (x *SwapReference) Reset() {
 	*x = SwapReference{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +432,7 @@ func (x *SwapReference) String() string {
 func (*SwapReference) ProtoMessage() {}
 
 func (x *SwapReference) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +445,7 @@ func (x *SwapReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapReference.ProtoReflect.Descriptor instead.
 func (*SwapReference) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SwapReference) GetDigest() []byte {
@@ -679,7 +462,7 @@ func (x *SwapReference) GetParameterDigest() []byte {
 	return nil
 }
 
-// UpdateSwaps is a log entry. It needs cluster version 4.
+// UpdateSwaps is a log entry that only leaders of cluster versions 4 and 5 propose.
 type UpdateSwaps struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Replaces the check in progress, or ends it if absent. A new check has no id yet.
@@ -692,7 +475,7 @@ type UpdateSwaps struct {
 
 func (x *UpdateSwaps) Reset() {
 	*x = UpdateSwaps{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +487,7 @@ func (x *UpdateSwaps) String() string {
 func (*UpdateSwaps) ProtoMessage() {}
 
 func (x *UpdateSwaps) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +500,7 @@ func (x *UpdateSwaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSwaps.ProtoReflect.Descriptor instead.
 func (*UpdateSwaps) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateSwaps) GetCheck() *SwapCheck {
@@ -747,17 +530,13 @@ type SwapStatus struct {
 	// The swapping workers whose files are not locked in host memory, and the most common reason.
 	UnlockedWorkerCount uint32 `protobuf:"varint,5,opt,name=unlocked_worker_count,json=unlockedWorkerCount,proto3" json:"unlocked_worker_count,omitempty"`
 	HostMemoryProblem   string `protobuf:"bytes,6,opt,name=host_memory_problem,json=hostMemoryProblem,proto3" json:"host_memory_problem,omitempty"`
-	// The worker that is out of service for a check, or empty.
-	CheckingWorker string `protobuf:"bytes,7,opt,name=checking_worker,json=checkingWorker,proto3" json:"checking_worker,omitempty"`
-	// Workers have swapped to the current version, and no fresh start has been compared with them yet.
-	AwaitsAudit bool `protobuf:"varint,8,opt,name=awaits_audit,json=awaitsAudit,proto3" json:"awaits_audit,omitempty"`
 	// All of the above, for an operator.
 	Description string `protobuf:"bytes,9,opt,name=description,proto3" json:"description,omitempty"`
-	// The reason of a mismatched verdict on an engine of the current version, or empty.
+	// The ScopeRecord.ban_reason of an engine of the current version, or empty.
 	Mismatch string `protobuf:"bytes,10,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
-	// Workers swap only after a fresh start has confirmed the version, and none has yet.
+	// Only a fresh start can confirm the swap, and none has yet.
 	AwaitsConfirmation bool `protobuf:"varint,11,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
-	// The workers that are confirming it, sorted.
+	// The workers that must make such a start, sorted.
 	ConfirmingWorkers []string `protobuf:"bytes,12,rep,name=confirming_workers,json=confirmingWorkers,proto3" json:"confirming_workers,omitempty"`
 	// The workers that run a reference engine, sorted.
 	ReferenceWorkers []string `protobuf:"bytes,13,rep,name=reference_workers,json=referenceWorkers,proto3" json:"reference_workers,omitempty"`
@@ -769,7 +548,7 @@ type SwapStatus struct {
 
 func (x *SwapStatus) Reset() {
 	*x = SwapStatus{}
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +560,7 @@ func (x *SwapStatus) String() string {
 func (*SwapStatus) ProtoMessage() {}
 
 func (x *SwapStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_swap_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_swap_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +573,7 @@ func (x *SwapStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapStatus.ProtoReflect.Descriptor instead.
 func (*SwapStatus) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_swap_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SwapStatus) GetVersion() string {
@@ -837,20 +616,6 @@ func (x *SwapStatus) GetHostMemoryProblem() string {
 		return x.HostMemoryProblem
 	}
 	return ""
-}
-
-func (x *SwapStatus) GetCheckingWorker() string {
-	if x != nil {
-		return x.CheckingWorker
-	}
-	return ""
-}
-
-func (x *SwapStatus) GetAwaitsAudit() bool {
-	if x != nil {
-		return x.AwaitsAudit
-	}
-	return false
 }
 
 func (x *SwapStatus) GetDescription() string {
@@ -899,44 +664,24 @@ var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\"\xf5\x02\n" +
+	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xaf\x02\n" +
 	"\fLoadForecast\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\bR\x05swaps\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12%\n" +
 	"\x0erestart_reason\x18\x03 \x01(\tR\rrestartReason\x12.\n" +
-	"\x13host_memory_problem\x18\x04 \x01(\tR\x11hostMemoryProblem\x12J\n" +
-	"\x11unconfirmed_scope\x18\x05 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x10unconfirmedScope\x123\n" +
+	"\x13host_memory_problem\x18\x04 \x01(\tR\x11hostMemoryProblem\x123\n" +
 	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12@\n" +
-	"\x0estart_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\rstartDuration\"A\n" +
+	"\x0estart_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\rstartDurationJ\x04\b\x05\x10\x06\"A\n" +
 	"\tSwapScope\x12\x18\n" +
 	"\aprofile\x18\x01 \x01(\fR\aprofile\x12\x1a\n" +
-	"\bplatform\x18\x02 \x01(\tR\bplatform\"\x87\x03\n" +
-	"\fEngineReport\x123\n" +
-	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x18\n" +
-	"\aswapped\x18\x02 \x01(\bR\aswapped\x12A\n" +
-	"\vfingerprint\x18\x03 \x01(\v2\x1f.gulmora.control.v1.FingerprintR\vfingerprint\x12\x1f\n" +
-	"\vneeds_check\x18\x04 \x01(\bR\n" +
-	"needsCheck\x12\x1f\n" +
-	"\vis_starting\x18\x05 \x01(\bR\n" +
-	"isStarting\x12#\n" +
-	"\ris_confirming\x18\x06 \x01(\bR\fisConfirming\x12D\n" +
-	"\rlost_mismatch\x18\a \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\flostMismatch\x128\n" +
-	"\x18earlier_parameter_digest\x18\b \x01(\fR\x16earlierParameterDigest\"\xc4\x01\n" +
+	"\bplatform\x18\x02 \x01(\tR\bplatform\"\xc4\x01\n" +
 	"\tSwapCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x19\n" +
 	"\bis_audit\x18\x04 \x01(\bR\aisAudit\x12'\n" +
 	"\x0fis_confirmation\x18\x05 \x01(\bR\x0eisConfirmation\x123\n" +
-	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\"\xb5\x02\n" +
-	"\n" +
-	"SwapSample\x123\n" +
-	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x123\n" +
-	"\x05scope\x18\x02 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12A\n" +
-	"\vfingerprint\x18\x03 \x01(\v2\x1f.gulmora.control.v1.FingerprintR\vfingerprint\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\x12>\n" +
-	"\rswap_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fswapDuration\x12$\n" +
-	"\x0eis_first_error\x18\x06 \x01(\bR\fisFirstError\"\xba\x04\n" +
+	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\"\xba\x04\n" +
 	"\vSwapVerdict\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12>\n" +
 	"\x06result\x18\x02 \x01(\x0e2&.gulmora.control.v1.SwapVerdict.ResultR\x06result\x12\x16\n" +
@@ -961,7 +706,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x10parameter_digest\x18\x02 \x01(\fR\x0fparameterDigest\"}\n" +
 	"\vUpdateSwaps\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x129\n" +
-	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\xde\x04\n" +
+	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\x9e\x04\n" +
 	"\n" +
 	"SwapStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
@@ -969,16 +714,14 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x14restart_worker_count\x18\x03 \x01(\rR\x12restartWorkerCount\x12%\n" +
 	"\x0erestart_reason\x18\x04 \x01(\tR\rrestartReason\x122\n" +
 	"\x15unlocked_worker_count\x18\x05 \x01(\rR\x13unlockedWorkerCount\x12.\n" +
-	"\x13host_memory_problem\x18\x06 \x01(\tR\x11hostMemoryProblem\x12'\n" +
-	"\x0fchecking_worker\x18\a \x01(\tR\x0echeckingWorker\x12!\n" +
-	"\fawaits_audit\x18\b \x01(\bR\vawaitsAudit\x12 \n" +
+	"\x13host_memory_problem\x18\x06 \x01(\tR\x11hostMemoryProblem\x12 \n" +
 	"\vdescription\x18\t \x01(\tR\vdescription\x12\x1a\n" +
 	"\bmismatch\x18\n" +
 	" \x01(\tR\bmismatch\x12/\n" +
 	"\x13awaits_confirmation\x18\v \x01(\bR\x12awaitsConfirmation\x12-\n" +
 	"\x12confirming_workers\x18\f \x03(\tR\x11confirmingWorkers\x12+\n" +
 	"\x11reference_workers\x18\r \x03(\tR\x10referenceWorkers\x126\n" +
-	"\x17is_preparing_references\x18\x0e \x01(\bR\x15isPreparingReferencesB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x17is_preparing_references\x18\x0e \x01(\bR\x15isPreparingReferencesJ\x04\b\a\x10\bJ\x04\b\b\x10\tB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_swap_proto_rawDescOnce sync.Once
@@ -993,48 +736,37 @@ func file_gulmora_control_v1_swap_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_swap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_swap_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_gulmora_control_v1_swap_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_gulmora_control_v1_swap_proto_goTypes = []any{
 	(SwapVerdict_Result)(0),     // 0: gulmora.control.v1.SwapVerdict.Result
 	(*LoadForecast)(nil),        // 1: gulmora.control.v1.LoadForecast
 	(*SwapScope)(nil),           // 2: gulmora.control.v1.SwapScope
-	(*EngineReport)(nil),        // 3: gulmora.control.v1.EngineReport
-	(*SwapCheck)(nil),           // 4: gulmora.control.v1.SwapCheck
-	(*SwapSample)(nil),          // 5: gulmora.control.v1.SwapSample
-	(*SwapVerdict)(nil),         // 6: gulmora.control.v1.SwapVerdict
-	(*SwapReference)(nil),       // 7: gulmora.control.v1.SwapReference
-	(*UpdateSwaps)(nil),         // 8: gulmora.control.v1.UpdateSwaps
-	(*SwapStatus)(nil),          // 9: gulmora.control.v1.SwapStatus
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
-	(*Fingerprint)(nil),         // 11: gulmora.control.v1.Fingerprint
+	(*SwapCheck)(nil),           // 3: gulmora.control.v1.SwapCheck
+	(*SwapVerdict)(nil),         // 4: gulmora.control.v1.SwapVerdict
+	(*SwapReference)(nil),       // 5: gulmora.control.v1.SwapReference
+	(*UpdateSwaps)(nil),         // 6: gulmora.control.v1.UpdateSwaps
+	(*SwapStatus)(nil),          // 7: gulmora.control.v1.SwapStatus
+	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
 }
 var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
-	10, // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
-	2,  // 1: gulmora.control.v1.LoadForecast.unconfirmed_scope:type_name -> gulmora.control.v1.SwapScope
-	2,  // 2: gulmora.control.v1.LoadForecast.scope:type_name -> gulmora.control.v1.SwapScope
-	10, // 3: gulmora.control.v1.LoadForecast.start_duration:type_name -> google.protobuf.Duration
-	2,  // 4: gulmora.control.v1.EngineReport.scope:type_name -> gulmora.control.v1.SwapScope
-	11, // 5: gulmora.control.v1.EngineReport.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	6,  // 6: gulmora.control.v1.EngineReport.lost_mismatch:type_name -> gulmora.control.v1.SwapVerdict
-	2,  // 7: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
-	4,  // 8: gulmora.control.v1.SwapSample.check:type_name -> gulmora.control.v1.SwapCheck
-	2,  // 9: gulmora.control.v1.SwapSample.scope:type_name -> gulmora.control.v1.SwapScope
-	11, // 10: gulmora.control.v1.SwapSample.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	10, // 11: gulmora.control.v1.SwapSample.swap_duration:type_name -> google.protobuf.Duration
-	2,  // 12: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
-	0,  // 13: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
-	4,  // 14: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
-	10, // 15: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
-	7,  // 16: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
-	7,  // 17: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
-	7,  // 18: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
-	4,  // 19: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	6,  // 20: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
+	2,  // 1: gulmora.control.v1.LoadForecast.scope:type_name -> gulmora.control.v1.SwapScope
+	8,  // 2: gulmora.control.v1.LoadForecast.start_duration:type_name -> google.protobuf.Duration
+	2,  // 3: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
+	2,  // 4: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
+	0,  // 5: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
+	3,  // 6: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
+	8,  // 7: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
+	5,  // 8: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
+	5,  // 9: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
+	5,  // 10: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
+	3,  // 11: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	4,  // 12: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_swap_proto_init() }
@@ -1042,14 +774,13 @@ func file_gulmora_control_v1_swap_proto_init() {
 	if File_gulmora_control_v1_swap_proto != nil {
 		return
 	}
-	file_gulmora_control_v1_fingerprint_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_swap_proto_rawDesc), len(file_gulmora_control_v1_swap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
