@@ -17,13 +17,12 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// proposeSwapUpdate needs routers that pass the reference table on to their workers, and omit reference workers from the gate.
 func (s step) proposeSwapUpdate() {
 	if s.awaitsFirstReports(s.now) && s.state.GetDesiredState().GetEpoch() != 0 || isPending(s.leader, (*controlv1.Entry).GetUpdateReferences) {
 		return
 	}
 	update := s.swapJob.ComputeUpdate(s.measureSwapFleet(s.now), s.now)
-	if update == nil || s.state.RequireRouterVersion(core.ClusterVersion6, "the reference table") != nil {
+	if update == nil || s.state.GetClusterVersion() < core.ClusterVersion6 {
 		return
 	}
 	s.logReferenceUpdate(update)

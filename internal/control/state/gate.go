@@ -78,8 +78,9 @@ func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1
 		}
 		isLive[index] = true
 		renewal := getRenewal(holder)
-		if compareCapacities(renewal.GetCapacity(), capacities[index]) >= 0 && s.IsReportFresh(holder.GetSite(), renewal, oldestFreshIndex) {
-			capacities[index] = renewal.GetCapacity()
+		capacity := s.sites[index].getServingCapacity(renewal)
+		if compareCapacities(capacity, capacities[index]) >= 0 && s.IsReportFresh(holder.GetSite(), renewal, oldestFreshIndex) {
+			capacities[index] = capacity
 		}
 	}
 	gate := Gate{AwaitsUpload: s.GetIncomingRollout().GetUpload() != nil}

@@ -27,7 +27,9 @@ type Site struct {
 	// RegisteredSlots includes dead and drained workers, but no joining ones.
 	RegisteredSlots int64
 	// UndrainedSlots is 0 for a drained site.
-	UndrainedSlots   int64
+	UndrainedSlots int64
+	// ReferenceSlots are those of the workers with Member.reference. No other sum includes them.
+	ReferenceSlots   int64
 	HasJoiningWorker bool
 	// Routers and Workers are sorted.
 	Routers, Workers []string
@@ -51,6 +53,9 @@ func listSites(registry *controlv1.Registry) []Site {
 		if hasRole(member, core.RoleWorker) {
 			site.Workers = append(site.Workers, member.GetName())
 			site.HasJoiningWorker = site.HasJoiningWorker || member.GetJoining()
+		}
+		if member.GetReference() {
+			site.ReferenceSlots += member.GetSlots()
 		}
 		if hasRole(member, core.RoleRouter) {
 			site.Routers = append(site.Routers, member.GetName())

@@ -37,3 +37,13 @@ func (t transition) updateReferences(update *controlv1.UpdateReferences) error {
 	t.stampDesiredState()
 	return nil
 }
+
+// getServingCapacity returns the capacity in renewal. A router of cluster version 5 may have counted the site's reference workers as verified.
+func (s Site) getServingCapacity(renewal *controlv1.Renewal) *controlv1.SiteCapacity {
+	if s.ReferenceSlots == 0 || renewal.GetClusterVersion() >= core.ClusterVersion6 || renewal.GetCapacity() == nil {
+		return renewal.GetCapacity()
+	}
+	capacity := proto.CloneOf(renewal.GetCapacity())
+	capacity.VerifiedSlots = max(capacity.GetVerifiedSlots()-s.ReferenceSlots, 0)
+	return capacity
+}
