@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -53,12 +54,7 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 		needsFirstLease: request.GetNeedsFirstLease(), divergentNodes: map[string]divergence{},
 	}
 	if view.history.isDone {
-		for _, worker := range view.workers {
-			position := controlapi.GetPosition(worker.GetEpochRecord(), nil)
-			if err := l.checkContinuity(position); err != nil {
-				view.history.divergentNodes[worker.GetName()] = l.newDivergence(position, err)
-			}
-		}
+		maps.Copy(view.history.divergentNodes, l.checkWorkerRecords(view))
 	}
 	if err := l.checkPosition(request); err != nil {
 		found := l.newDivergence(request.GetPosition(), err)
@@ -69,6 +65,27 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 		view.history.refusal = l.checkOtherWitnesses(router, view, now)
 	}
 	return view.history.refusal
+}
+
+// recordCheck is the result of comparing the records of one list of workers with the state of stateIndex. Routers that share the list share it too.
+type recordCheck struct {
+	stateIndex       uint64
+	divergentWorkers map[string]divergence
+}
+
+// checkWorkerRecords returns the workers of view that refuse this log, by name. The result must not be modified.
+func (l *leader) checkWorkerRecords(view *routerView) map[string]divergence {
+	check := cmp.Or(view.recordCheck, &recordCheck{})
+	if stateIndex := l.state.GetDesiredState().GetLogIndex(); check.stateIndex != stateIndex {
+		check.stateIndex, check.divergentWorkers = stateIndex, map[string]divergence{}
+		for _, worker := range view.workers {
+			position := controlapi.GetPosition(worker.GetEpochRecord(), nil)
+			if err := l.checkContinuity(position); err != nil {
+				check.divergentWorkers[worker.GetName()] = l.newDivergence(position, err)
+			}
+		}
+	}
+	return check.divergentWorkers
 }
 
 // checkContinuity has the result that the node at position gets for the current state.

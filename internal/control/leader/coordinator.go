@@ -44,6 +44,7 @@ type Coordinator struct {
 	state      *state.State
 	leadership consensus.Leadership
 	voters     []core.NodeName
+	siteStates map[siteStateKey]*controlv1.DesiredState
 	// servedGroups is by router name.
 	servedGroups         map[string]servedGroup
 	highestReportedIndex uint64
@@ -90,6 +91,7 @@ func New(options Options) *Coordinator {
 		state:           state.NewState(),
 		binaries:        map[core.NodeName]binaryReport{options.Name: {Binary: core.GetBinary()}},
 		grantAppendedAt: map[holderKey]clock.Instant{},
+		siteStates:      map[siteStateKey]*controlv1.DesiredState{},
 		servedGroups:    map[string]servedGroup{},
 	}
 }
@@ -100,7 +102,7 @@ func (c *Coordinator) GetState() *state.State { return c.state }
 // NewWatchResponse returns this member's view for a node in site that has the registry of registryIndex.
 func (c *Coordinator) NewWatchResponse(site core.SiteName, registryIndex uint64) *controlv1.WatchResponse {
 	return &controlv1.WatchResponse{
-		DesiredState: c.state.NewDesiredState(site, registryIndex),
+		DesiredState: c.getSiteState(site, registryIndex),
 		Leader:       string(c.leadership.Leader),
 		Term:         c.leadership.Term,
 	}
@@ -129,6 +131,7 @@ func (c *Coordinator) Apply(committed consensus.Entry) error {
 	}
 	incomingID := c.state.GetIncomingRollout().GetId()
 	rollout, rejection := c.state.Apply(committed.Index, entry)
+	clear(c.siteStates)
 	isChanged := c.state.GetDesiredState().GetLogIndex() == committed.Index
 	if rejection == nil {
 		c.recordAppendTime(committed, entry)
@@ -184,6 +187,7 @@ func (c *Coordinator) ApplyRecovery(entry consensus.Entry) error {
 		c.state.BeginRecovery(entry.Index, change.GetAction())
 	}
 	c.state.RecordChange(change)
+	clear(c.siteStates)
 	clear(c.grantAppendedAt)
 	c.fenceAppendedAt = entry.AppendedAt
 	c.options.OnChange()
@@ -200,6 +204,7 @@ func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
 		return err
 	}
 	c.state, c.loggedBakeTime = restored, loggedBakeTime{}
+	clear(c.siteStates)
 	clear(c.grantAppendedAt)
 	for _, holder := range restored.ListHolders() {
 		c.grantAppendedAt[getHolderKey(holder)] = snapshot.AppendedAt

@@ -15,6 +15,9 @@ import (
 const (
 	// reportLifetime is how long after it was sampled a report can pass the gate.
 	reportLifetime = 3 * time.Second
+	// scanInterval separates the checks that read every holder, unless an entry or a reporter's renewal arrives.
+	// Each of the other renewals and of the messages of consensus would otherwise cost as much as the fleet is large.
+	scanInterval = consensus.TickInterval / 2
 	// maxPendingCount limits the queued requests and uncommitted proposals.
 	maxPendingCount = 4096
 )
@@ -27,6 +30,9 @@ type leader struct {
 	*Coordinator
 	// electedAt is postponed by starvation. ranAt is the latest reading of the clock.
 	electedAt, ranAt clock.Instant
+	// hasNewInput means that the gate or the state may have changed since scannedAt.
+	hasNewInput bool
+	scannedAt   clock.Instant
 
 	queuedRenewals  []queuedRenewal
 	queuedCommands  []proposal
@@ -35,6 +41,8 @@ type leader struct {
 	recentProposals []proposalTime
 
 	routers map[string]*routerView // By name. Only registered routers.
+	// siteWorkers is by site name.
+	siteWorkers map[string]siteWorkerList
 	// persistedLimitIndexes has, by node name, the log index of the TTL limit on its disk.
 	persistedLimitIndexes map[string]uint64
 	records               recordCollection
@@ -52,6 +60,8 @@ type leader struct {
 	nextRaiseAt clock.Instant
 
 	swapJob swapcheck.Job
+	// assignedPlan is the latest plan that was compared with the assignments.
+	assignedPlan *capacityPlan
 
 	demand                                   fleetDemand
 	plan                                     *capacityPlan
@@ -94,6 +104,7 @@ func newLeader(coordinator *Coordinator) *leader {
 		electedAt:             coordinator.readClock(),
 		ranAt:                 coordinator.readClock(),
 		routers:               map[string]*routerView{},
+		siteWorkers:           map[string]siteWorkerList{},
 		persistedLimitIndexes: map[string]uint64{},
 		records:               newRecordCollection(),
 	}
@@ -101,7 +112,11 @@ func newLeader(coordinator *Coordinator) *leader {
 
 func (l *leader) advance(log consensus.Log) {
 	s := step{leader: l, log: log, now: l.readClock()}
-	s.proposeTTLLimit()
+	isScanDue := s.hasNewInput || s.now.Sub(s.scannedAt) >= scanInterval
+	if isScanDue {
+		s.hasNewInput, s.scannedAt = false, s.now
+		s.proposeTTLLimit()
+	}
 	if s.now.Sub(l.lastBatchAt) >= batchInterval {
 		s.proposeRenewals()
 	}
@@ -112,10 +127,14 @@ func (l *leader) advance(log consensus.Log) {
 		s.advanceRecovery()
 		return
 	}
-	s.proposeExpiries()
+	if isScanDue {
+		s.proposeExpiries()
+	}
 	s.advanceCutover()
-	s.advanceBake()
-	s.advanceRollout()
+	if isScanDue {
+		s.advanceBake()
+		s.advanceRollout()
+	}
 }
 
 // propose appends the queued renewals first, so that an entry that depends on
@@ -155,6 +174,7 @@ func isPending[Operation any](l *leader, getOperation func(*controlv1.Entry) *Op
 }
 
 func (l *leader) completeProposal(position consensus.Position, outcome outcome) {
+	l.hasNewInput = true
 	if len(l.pending) == 0 || l.pending[0].position != position {
 		return
 	}

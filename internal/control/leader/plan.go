@@ -14,8 +14,10 @@ import (
 
 const (
 	// A plan's lifetime keeps planning under a tenth of the leader's time, whatever the rate of reports.
-	minPlanLifetime       = 50 * time.Millisecond
-	planLifetimePerWorker = 40 * time.Microsecond
+	// It is shorter while the next plan may commit a wave.
+	minPlanLifetime           = 50 * time.Millisecond
+	planLifetimePerWorker     = 80 * time.Microsecond
+	wavePlanLifetimePerWorker = 40 * time.Microsecond
 	// minWaveInterval lets workers that become ready at about the same time share a wave.
 	minWaveInterval = 2 * time.Second
 	// minAssignmentInterval bounds the renewals that new assignments cause.
@@ -32,13 +34,25 @@ type capacityPlan struct {
 	fleet      *measuredFleet
 	stateIndex uint64
 	// liveSites change with the leases, which stateIndex does not cover.
-	liveSites  []state.SiteGate
-	policy     planner.Policy
-	computedAt clock.Instant
+	liveSites         []state.SiteGate
+	policy            planner.Policy
+	computedAt        clock.Instant
+	isCommitPermitted bool
 }
 
 func (p *capacityPlan) hasExpired(now clock.Instant) bool {
-	return now.Sub(p.computedAt) >= max(minPlanLifetime, time.Duration(len(p.Workers))*planLifetimePerWorker)
+	return now.Sub(p.computedAt) >= p.getLifetime()
+}
+
+// getLifetime is 0 for a nil plan.
+func (p *capacityPlan) getLifetime() time.Duration {
+	if p == nil {
+		return 0
+	}
+	if p.isCommitPermitted {
+		return max(minPlanLifetime, time.Duration(len(p.Workers))*wavePlanLifetimePerWorker)
+	}
+	return max(minPlanLifetime, time.Duration(len(p.Workers))*planLifetimePerWorker)
 }
 
 func (p *capacityPlan) hasLiveSites(gate state.Gate) bool {
@@ -50,6 +64,7 @@ func (a assessment) getPlan() *capacityPlan {
 	if a.plan == nil || a.plan.stateIndex != stateIndex || a.plan.policy != policy || !a.plan.hasLiveSites(a.gate) || a.plan.hasExpired(a.now) {
 		fleet := a.measureFleet()
 		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, policy), fleet: fleet, stateIndex: stateIndex, liveSites: a.gate.Sites, policy: policy, computedAt: a.now}
+		a.plan.isCommitPermitted = a.isCommitPermitted()
 	}
 	return a.plan
 }

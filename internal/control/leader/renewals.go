@@ -106,12 +106,13 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 		Incarnation:      renewal.GetIncarnation(),
 		Sequence:         renewal.GetSequence(),
 		LogIndex:         index,
-		DesiredState:     l.state.NewDesiredState(core.SiteName(site), queued.request.GetRegistryIndex()),
 		ProcessingTime:   durationpb.New(now.Sub(queued.receivedAt.Boot)),
 		LongestRoundTrip: durationpb.New(l.getLongestRoundTrip(now)),
 	}
-	if stateIndex := queued.request.GetStateIndex(); response.DesiredState != nil && response.DesiredState.GetLogIndex() == stateIndex {
+	if stateIndex := queued.request.GetStateIndex(); !l.state.IsRecovering() && l.state.GetDesiredState().GetLogIndex() == stateIndex {
 		response.DesiredState = &controlv1.DesiredState{LogIndex: stateIndex}
+	} else {
+		response.DesiredState = l.getSiteState(core.SiteName(site), queued.request.GetRegistryIndex())
 	}
 	if view := l.routers[renewal.GetRouter()]; view != nil {
 		l.assignReporter(view, response, now)

@@ -32,7 +32,9 @@ func (l *leader) assessRollout(now clock.Instant) assessment {
 }
 
 func (s step) advanceRollout() {
-	isReviewDue := s.now.Sub(s.reviewedAt) >= reviewInterval
+	// A review reads every worker's report, and new assignments invalidate the plan, so a large fleet gets both less often.
+	planLifetime := s.assignedPlan.getLifetime()
+	isReviewDue := s.now.Sub(s.reviewedAt) >= max(reviewInterval, planLifetime)
 	if isReviewDue {
 		s.reviewedAt = s.now
 		s.sampleDemand(s.now)
@@ -57,8 +59,11 @@ func (s step) advanceRollout() {
 			return
 		}
 	}
-	if s.now.Sub(s.lastAssignmentAt) >= minAssignmentInterval && (isReviewDue || a.isGateExpected()) {
-		s.proposeAssignments(a.getPlan(), false)
+	if s.now.Sub(s.lastAssignmentAt) >= max(minAssignmentInterval, planLifetime) && (isReviewDue || a.isGateExpected()) {
+		if plan := a.getPlan(); plan != s.assignedPlan || isReviewDue {
+			s.assignedPlan = plan
+			s.proposeAssignments(plan, false)
+		}
 	}
 	if isReviewDue && a.rollout != nil {
 		s.reviewRollout(a)

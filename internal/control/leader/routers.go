@@ -3,10 +3,12 @@ package leader
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/workerdelta"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -126,16 +128,30 @@ func (l *leader) hasFreshWorkers(view *routerView, now clock.Instant) bool {
 	return view.knowsWorkers && view.workersSeenIndex >= l.getOldestFreshIndex(now)
 }
 
-// listSiteWorkers returns the site's running workers, in the order of the report.
+// siteWorkerList is a result of listSiteWorkers, and the arguments that determine it.
+type siteWorkerList struct {
+	workers  []siteWorker
+	reports  []*controlv1.WorkerReport
+	registry *controlv1.Registry
+	version  *controlv1.Version
+}
+
+// listSiteWorkers returns the site's running workers, sorted by name. The result is shared, and must not be modified.
 func (l *leader) listSiteWorkers(site state.Site, now clock.Instant) []siteWorker {
-	digest := controlapi.GetNewestVersion(l.state.GetDesiredState()).GetDigest()
-	var workers []siteWorker
-	for _, report := range l.getSiteView(site, now).workers {
-		if member := controlapi.FindMember(l.getRegistry(), report.GetName()); member.GetSite() == site.Name {
-			workers = append(workers, siteWorker{member, report, controlapi.FindWorkerVersion(report, digest)})
+	list := siteWorkerList{reports: l.getSiteView(site, now).workers, registry: l.getRegistry(), version: controlapi.GetNewestVersion(l.state.GetDesiredState())}
+	known := l.siteWorkers[site.Name]
+	if known.registry == list.registry && known.version == list.version && slices.Equal(known.reports, list.reports) {
+		return known.workers
+	}
+	for _, report := range list.reports {
+		if member := controlapi.FindMember(list.registry, report.GetName()); member.GetSite() == site.Name {
+			list.workers = append(list.workers, siteWorker{member, report, controlapi.FindWorkerVersion(report, list.version.GetDigest())})
 		}
 	}
-	return workers
+	slices.SortFunc(list.workers, func(first, second siteWorker) int { return workerdelta.Compare(first.report, second.report) })
+	list.workers = slices.Clip(list.workers)
+	l.siteWorkers[site.Name] = list
+	return list.workers
 }
 
 // indexReports returns the reports of workers by name.

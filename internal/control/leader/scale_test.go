@@ -30,10 +30,11 @@ type scaledFleet struct {
 	*loadedFleet
 	routers   []*scaledRouter
 	responses []delayedResponse
-	// fullReports is indexed by site. workerRecords is by worker name.
-	fullReports   []*controlv1.SiteReport
-	workerRecords map[string]*controlv1.EpochRecord
-	costs         leaderCosts
+	// fullReports and recordedStates are indexed by site. workerRecords has each worker's record of that state, by name.
+	recordedStates []*controlv1.DesiredState
+	fullReports    []*controlv1.SiteReport
+	workerRecords  map[string]*controlv1.EpochRecord
+	costs          leaderCosts
 }
 
 type scaledRouter struct {
@@ -64,6 +65,7 @@ func newScaledFleet(t testing.TB, siteCount, workerCount, routerCount int) *scal
 	options := newSwapOptions(0.65)
 	options.workerCounts, options.slotCount, options.prefillShare = slices.Repeat([]int{workerCount}, siteCount), 4, 0
 	f := &scaledFleet{loadedFleet: newLoadedFleet(t, options), fullReports: make([]*controlv1.SiteReport, siteCount), workerRecords: map[string]*controlv1.EpochRecord{}}
+	f.recordedStates = make([]*controlv1.DesiredState, siteCount)
 	var members strings.Builder
 	for siteIndex, s := range f.sites {
 		f.routers = append(f.routers, &scaledRouter{Holder: s.holder, siteIndex: siteIndex, hasClients: true})
@@ -104,7 +106,9 @@ func (f *scaledFleet) sampleFullReport(siteIndex int) {
 	for _, worker := range report.GetWorkers() {
 		name := worker.GetName()
 		hash := fmt.Sprintf("%.8x", sha256.Sum256([]byte(name)))
-		f.workerRecords[name] = controlapi.AdvanceEpochRecord(f.workerRecords[name], desired, core.NodeName(name))
+		if desired != f.recordedStates[siteIndex] {
+			f.workerRecords[name] = controlapi.AdvanceEpochRecord(f.workerRecords[name], desired, core.NodeName(name))
+		}
 		worker.EpochRecord, worker.Process = f.workerRecords[name], &controlv1.Process{Incarnation: hash, BinaryHash: hash, SettingsHash: hash}
 		for _, version := range worker.GetVersions() {
 			version.WireBytes = version.GetStagedBytes()
@@ -114,7 +118,7 @@ func (f *scaledFleet) sampleFullReport(siteIndex int) {
 		}
 		report.TokenIntervalMicroseconds[name] = 50_000 + f.random.Uint32N(1000)
 	}
-	f.fullReports[siteIndex] = report
+	f.fullReports[siteIndex], f.recordedStates[siteIndex] = report, desired
 }
 
 func (f *scaledFleet) getRouterReport(router *scaledRouter) *controlv1.SiteReport {

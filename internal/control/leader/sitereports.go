@@ -17,6 +17,8 @@ type workerView struct {
 	// workers is replaced, never modified. It can be from an earlier request than the rest of the router's view.
 	workers      []*controlv1.WorkerReport
 	knowsWorkers bool
+	// recordCheck is replaced with workers.
+	recordCheck *recordCheck
 	// workersSeenIndex is the SeenIndex of the latest renewal that confirmed workers, from the router that sent them.
 	workersSeenIndex  uint64
 	workersReceivedAt clock.Instant
@@ -38,7 +40,7 @@ func (l *leader) updateWorkerView(view *routerView, request *controlv1.RenewRequ
 		}
 		return nil
 	}
-	view.isReporter = true
+	view.isReporter, l.hasNewInput = true, true
 	switch delta := request.GetWorkerDelta(); {
 	case request.GetWorkersId() != 0:
 		changed = request.GetReport().GetWorkers()
@@ -62,6 +64,7 @@ func (l *leader) updateWorkerView(view *routerView, request *controlv1.RenewRequ
 func (v *routerView) addList(list workerdelta.List) {
 	v.lists = workerdelta.AppendList(v.lists, list)
 	v.workers, v.knowsWorkers, v.workersReceivedAt = list.Workers, true, v.receivedAt
+	v.recordCheck = &recordCheck{}
 }
 
 func (v *routerView) hasOwnWorkers() bool { return len(v.lists) > 0 }
@@ -69,7 +72,9 @@ func (v *routerView) hasOwnWorkers() bool { return len(v.lists) > 0 }
 // shareWorkers requires that reporter covers v.
 func (v *routerView) shareWorkers(reporter *routerView) {
 	v.workers, v.knowsWorkers, v.workersSeenIndex, v.workersReceivedAt = reporter.workers, true, reporter.workersSeenIndex, reporter.workersReceivedAt
+	v.recordCheck = reporter.recordCheck
 	if unreached := v.coverage.GetUnreachedWorkers(); len(unreached) > len(reporter.coverage.GetUnreachedWorkers()) {
+		v.recordCheck = &recordCheck{}
 		v.workers = slices.DeleteFunc(slices.Clone(v.workers), func(worker *controlv1.WorkerReport) bool {
 			_, isUnreached := slices.BinarySearch(unreached, worker.GetName())
 			return isUnreached
