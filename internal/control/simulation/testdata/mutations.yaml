@@ -175,8 +175,8 @@
   faults: [worker link loss, worker loss]
   edits:
     - file: control/state/gate.go
-      old: "capacities[index] = renewal.GetCapacity()"
-      new: "capacities[index] = &controlv1.SiteCapacity{ReadySlots: renewal.GetCapacity().GetReadySlots(), VerifiedSlots: renewal.GetCapacity().GetVerifiedSlots() + capacities[index].GetVerifiedSlots()}"
+      old: "capacities[index] = capacity"
+      new: "capacities[index] = &controlv1.SiteCapacity{ReadySlots: capacity.GetReadySlots(), VerifiedSlots: capacity.GetVerifiedSlots() + capacities[index].GetVerifiedSlots()}"
 - name: vacuous-gate
   rule: Live sites must hold half of the undrained slots.
   edits:
