@@ -79,7 +79,9 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 		Clock:       host.Clock,
 		Logger:      host.Logger,
 		OnChange: func() {
-			registry := server.coordinator.GetState().GetDesiredState().GetRegistry()
+			desired := server.coordinator.GetState().GetDesiredState()
+			server.registries.Record(desired)
+			registry := desired.GetRegistry()
 			host.ApplyRegistry(registry)
 			server.prober.registry.Store(registry)
 			server.changes.notify()

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -39,6 +40,9 @@ func (s *server) Renew(ctx context.Context, call *connect.Request[controlv1.Rene
 		},
 	}.serve(ctx, s)
 	if err == nil {
+		if registrydelta.IsSupported(renewal.GetClusterVersion()) {
+			response.Msg.DesiredState = s.registries.Compress(response.Msg.GetDesiredState(), request.GetRegistryIndex())
+		}
 		s.renewalSeconds.Observe(time.Since(start).Seconds())
 		s.renewalBytes.Add(float64(proto.Size(request) + proto.Size(response.Msg)))
 	}
@@ -97,6 +101,9 @@ func (s *server) produceUpdates(ctx context.Context, request *controlv1.WatchReq
 			return connect.NewError(connect.CodePermissionDenied, err)
 		}
 		if registry := response.GetDesiredState().GetRegistry(); registry != nil {
+			if registrydelta.IsSupported(request.GetBinary().GetClusterVersion()) {
+				response.DesiredState = s.registries.Compress(response.GetDesiredState(), registryIndex)
+			}
 			registryIndex = registry.GetLogIndex()
 		}
 		wakeup.SendUnlessDone(ctx, updates, response)

@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/health"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -26,6 +27,7 @@ type server struct {
 	coordinator    *leader.Coordinator
 	changes        *notifier
 	prober         *prober
+	registries     registrydelta.History
 	renewalSeconds prometheus.Histogram
 	renewalBytes   prometheus.Counter
 

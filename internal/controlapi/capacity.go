@@ -57,24 +57,9 @@ func FindWorkerVersion(worker *controlv1.WorkerReport, digest []byte) *controlv1
 	return nil
 }
 
-// HasCompleteCopy reports whether every chunk of version is verified and fsynced.
+// HasCompleteCopy reports whether every chunk of version is verified, in memory or on the disk.
 func HasCompleteCopy(version *controlv1.WorkerVersion) bool {
 	return version.GetState() >= controlv1.VersionState_VERSION_STATE_VERIFIED
-}
-
-// ListCompleteDigests returns the versions that are complete on a worker's disk. A worker
-// of an earlier release reports only its current, previous and target versions.
-func ListCompleteDigests(worker *controlv1.WorkerReport) [][]byte {
-	digests := worker.GetStoredDigests()
-	if len(digests) > 0 {
-		return digests
-	}
-	for _, version := range worker.GetVersions() {
-		if HasCompleteCopy(version) {
-			digests = append(digests, version.GetDigest())
-		}
-	}
-	return digests
 }
 
 // IsReady reports whether version is loaded and probed.

@@ -6,6 +6,9 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -95,4 +98,15 @@ func MergeDesiredState(known, update *controlv1.DesiredState) *controlv1.Desired
 		update.Registry = known.GetRegistry()
 	}
 	return update
+}
+
+// CloneShallow returns a copy of message that shares its lists, maps and nested messages.
+func CloneShallow[Message proto.Message](message Message) Message {
+	clone := message.ProtoReflect().New()
+	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		clone.Set(field, value)
+		return true
+	})
+	clone.SetUnknown(message.ProtoReflect().GetUnknown())
+	return clone.Interface().(Message)
 }

@@ -99,11 +99,6 @@ func DiagnoseLostLogs(emptyCount, controlCount int) *controlv1.Problem {
 	return problem
 }
 
-// DiagnoseOldLeader returns the problem of a leader whose binary computes no health.
-func DiagnoseOldLeader(leader string) *controlv1.Problem {
-	return healthUnknown.newProblem("The leader %s runs an older binary, which reports no health problems and no rates.", leader)
-}
-
 func (d *diagnosis) checkControlGroup() {
 	controls := d.listNodes(core.RoleControl)
 	down := controls.selectStates(stateUnreachable, stateNotReady)

@@ -226,6 +226,9 @@ func TestDesiredStateReachesWorkersWithRegistryOnlyWhenChanged(t *testing.T) {
 		require.Zero(t, countMembers())
 
 		fleet.addWorker("west", 1)
-		waitUntil(t, "the worker has the new registry", func() bool { return countMembers() == 4 })
+		waitUntil(t, "the worker has the new member alone", func() bool {
+			return len(worker.LastDesiredState.Load().GetRegistryDelta().GetChanges().GetMembers()) == 1
+		})
+		require.Zero(t, countMembers())
 	})
 }

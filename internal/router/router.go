@@ -27,8 +27,8 @@ type router struct {
 	dispatcher *dispatch.Dispatcher
 	api        *clientapi.Server
 	usage      *usage.Recorder
-	// workerRegistry is the latest registry without its API keys.
-	workerRegistry        *controlv1.Registry
+	// registryIndex is that of the latest registry.
+	registryIndex         uint64
 	isDrained, isStopping atomic.Bool
 	// hasBeenReady means that checkReadiness has passed once.
 	hasBeenReady atomic.Bool

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -171,6 +172,8 @@ type linkHandler struct {
 	session *streamlink.Session
 	// divergence is why the router's latest desired state was refused, or nil.
 	divergence error
+	// registry is that of the router's latest desired state, and so the base of its next delta.
+	registry *controlv1.Registry
 }
 
 func (h *linkHandler) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
@@ -190,7 +193,13 @@ func (h *linkHandler) HandleState(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, received); err != nil {
 		return fmt.Errorf("decode desired state: %w", err)
 	}
+	if err := registrydelta.Expand(received, h.registry); err != nil {
+		return err
+	}
 	// The link stays open, because it carries the worker's record to the leader.
-	h.divergence = h.server.desired.mergeUpdate(received)
+	h.registry, h.divergence = received.GetRegistry(), h.server.desired.mergeUpdate(received)
+	if latest := h.server.desired.getLatest(); h.divergence == nil && latest.GetLogIndex() == received.GetLogIndex() {
+		h.registry = latest.GetRegistry() // The links of all routers share one copy.
+	}
 	return nil
 }

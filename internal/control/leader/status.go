@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
-	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/traffic"
@@ -135,7 +134,7 @@ func (l *leader) explainCutover(rollout *controlv1.Rollout, now clock.Instant) {
 func listVersionStatuses(registry *controlv1.Registry, workers []siteWorker) []*controlv1.VersionStatus {
 	copyCounts := map[string]int64{}
 	for _, worker := range workers {
-		for _, digest := range controlapi.ListCompleteDigests(worker.report) {
+		for _, digest := range worker.report.GetStoredDigests() {
 			copyCounts[string(digest)]++
 		}
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -132,8 +132,10 @@ func (c *Client) watchControl(ctx context.Context, control core.Member, updates 
 		for stream.Receive() {
 			retry.Reset()
 			if desired := stream.Msg().GetDesiredState(); desired != nil {
-				registry = cmp.Or(desired.Registry, registry)
-				desired.Registry = registry
+				if registrydelta.Expand(desired, registry) != nil {
+					break
+				}
+				registry = desired.GetRegistry()
 			} else if stream.Msg().GetLeader() != "" && c.OnRecovery != nil {
 				c.OnRecovery()
 			}

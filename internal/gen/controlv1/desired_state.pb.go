@@ -131,6 +131,8 @@ type DesiredState struct {
 	FleetHasAssignments bool `protobuf:"varint,170,opt,name=fleet_has_assignments,json=fleetHasAssignments,proto3" json:"fleet_has_assignments,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
+	// Replaces `registry` on the way to a node of cluster version 6 that has a recent one.
+	RegistryDelta *RegistryDelta `protobuf:"bytes,90,opt,name=registry_delta,json=registryDelta,proto3" json:"registry_delta,omitempty"`
 	// The rules that every control node applies.
 	ClusterVersion uint32 `protobuf:"varint,20,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Absent below cluster version 3.
@@ -319,6 +321,13 @@ func (x *DesiredState) GetFleetHasAssignments() bool {
 func (x *DesiredState) GetRegistry() *Registry {
 	if x != nil {
 		return x.Registry
+	}
+	return nil
+}
+
+func (x *DesiredState) GetRegistryDelta() *RegistryDelta {
+	if x != nil {
+		return x.RegistryDelta
 	}
 	return nil
 }
@@ -639,6 +648,94 @@ func (x *Registry) GetLineage() *Lineage {
 	return nil
 }
 
+// RegistryDelta turns the registry of `base_log_index` into a later one.
+type RegistryDelta struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	BaseLogIndex uint64                 `protobuf:"varint,1,opt,name=base_log_index,json=baseLogIndex,proto3" json:"base_log_index,omitempty"`
+	// The later registry, without the members and credentials that the base has unchanged, and without what is kept below.
+	Changes *Registry `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	// Sorted names.
+	RemovedMembers     []string `protobuf:"bytes,3,rep,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
+	RemovedCredentials []string `protobuf:"bytes,4,rep,name=removed_credentials,json=removedCredentials,proto3" json:"removed_credentials,omitempty"`
+	KeepsApiKeys       bool     `protobuf:"varint,5,opt,name=keeps_api_keys,json=keepsApiKeys,proto3" json:"keeps_api_keys,omitempty"`
+	// Covers `versions` and `removed_versions`.
+	KeepsVersions bool `protobuf:"varint,6,opt,name=keeps_versions,json=keepsVersions,proto3" json:"keeps_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryDelta) Reset() {
+	*x = RegistryDelta{}
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryDelta) ProtoMessage() {}
+
+func (x *RegistryDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryDelta.ProtoReflect.Descriptor instead.
+func (*RegistryDelta) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RegistryDelta) GetBaseLogIndex() uint64 {
+	if x != nil {
+		return x.BaseLogIndex
+	}
+	return 0
+}
+
+func (x *RegistryDelta) GetChanges() *Registry {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *RegistryDelta) GetRemovedMembers() []string {
+	if x != nil {
+		return x.RemovedMembers
+	}
+	return nil
+}
+
+func (x *RegistryDelta) GetRemovedCredentials() []string {
+	if x != nil {
+		return x.RemovedCredentials
+	}
+	return nil
+}
+
+func (x *RegistryDelta) GetKeepsApiKeys() bool {
+	if x != nil {
+		return x.KeepsApiKeys
+	}
+	return false
+}
+
+func (x *RegistryDelta) GetKeepsVersions() bool {
+	if x != nil {
+		return x.KeepsVersions
+	}
+	return false
+}
+
 // Member is a registered node.
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -667,7 +764,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +776,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +789,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetName() string {
@@ -790,7 +887,7 @@ type RemovedVersion struct {
 
 func (x *RemovedVersion) Reset() {
 	*x = RemovedVersion{}
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +899,7 @@ func (x *RemovedVersion) String() string {
 func (*RemovedVersion) ProtoMessage() {}
 
 func (x *RemovedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +912,7 @@ func (x *RemovedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedVersion.ProtoReflect.Descriptor instead.
 func (*RemovedVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemovedVersion) GetVersion() *Version {
@@ -845,7 +942,7 @@ type TtlLimit struct {
 
 func (x *TtlLimit) Reset() {
 	*x = TtlLimit{}
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +954,7 @@ func (x *TtlLimit) String() string {
 func (*TtlLimit) ProtoMessage() {}
 
 func (x *TtlLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_desired_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +967,7 @@ func (x *TtlLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TtlLimit.ProtoReflect.Descriptor instead.
 func (*TtlLimit) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TtlLimit) GetTtl() *durationpb.Duration {
@@ -891,7 +988,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x96\r\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xe0\r\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -913,7 +1010,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x123\n" +
 	"\x15fleet_has_assignments\x18\xaa\x01 \x01(\bR\x13fleetHasAssignments\x128\n" +
 	"\bregistry\x18\n" +
-	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12'\n" +
+	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12H\n" +
+	"\x0eregistry_delta\x18Z \x01(\v2!.gulmora.control.v1.RegistryDeltaR\rregistryDelta\x12'\n" +
 	"\x0fcluster_version\x18\x14 \x01(\rR\x0eclusterVersion\x129\n" +
 	"\tttl_limit\x18\x15 \x01(\v2\x1c.gulmora.control.v1.TtlLimitR\bttlLimit\x125\n" +
 	"\alineage\x18F \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x12J\n" +
@@ -951,7 +1049,14 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\alineage\x18\x8d\x01 \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x1a?\n" +
 	"\x11NameBindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xba\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x94\x02\n" +
+	"\rRegistryDelta\x12$\n" +
+	"\x0ebase_log_index\x18\x01 \x01(\x04R\fbaseLogIndex\x126\n" +
+	"\achanges\x18\x02 \x01(\v2\x1c.gulmora.control.v1.RegistryR\achanges\x12'\n" +
+	"\x0fremoved_members\x18\x03 \x03(\tR\x0eremovedMembers\x12/\n" +
+	"\x13removed_credentials\x18\x04 \x03(\tR\x12removedCredentials\x12$\n" +
+	"\x0ekeeps_api_keys\x18\x05 \x01(\bR\fkeepsApiKeys\x12%\n" +
+	"\x0ekeeps_versions\x18\x06 \x01(\bR\rkeepsVersions\"\xba\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -993,25 +1098,26 @@ func file_gulmora_control_v1_desired_state_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_desired_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(CutoverPhase)(0),           // 0: gulmora.control.v1.CutoverPhase
 	(*DesiredState)(nil),        // 1: gulmora.control.v1.DesiredState
 	(*CohortGroup)(nil),         // 2: gulmora.control.v1.CohortGroup
 	(*Version)(nil),             // 3: gulmora.control.v1.Version
 	(*Registry)(nil),            // 4: gulmora.control.v1.Registry
-	(*Member)(nil),              // 5: gulmora.control.v1.Member
-	(*RemovedVersion)(nil),      // 6: gulmora.control.v1.RemovedVersion
-	(*TtlLimit)(nil),            // 7: gulmora.control.v1.TtlLimit
-	nil,                         // 8: gulmora.control.v1.DesiredState.AssignmentsEntry
-	nil,                         // 9: gulmora.control.v1.Registry.NameBindingsEntry
-	(*Lineage)(nil),             // 10: gulmora.control.v1.Lineage
-	(*Rollout)(nil),             // 11: gulmora.control.v1.Rollout
-	(*SwapCheck)(nil),           // 12: gulmora.control.v1.SwapCheck
-	(*SwapVerdict)(nil),         // 13: gulmora.control.v1.SwapVerdict
-	(*ScopeRecord)(nil),         // 14: gulmora.control.v1.ScopeRecord
-	(*Access)(nil),              // 15: gulmora.control.v1.Access
-	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
+	(*RegistryDelta)(nil),       // 5: gulmora.control.v1.RegistryDelta
+	(*Member)(nil),              // 6: gulmora.control.v1.Member
+	(*RemovedVersion)(nil),      // 7: gulmora.control.v1.RemovedVersion
+	(*TtlLimit)(nil),            // 8: gulmora.control.v1.TtlLimit
+	nil,                         // 9: gulmora.control.v1.DesiredState.AssignmentsEntry
+	nil,                         // 10: gulmora.control.v1.Registry.NameBindingsEntry
+	(*Lineage)(nil),             // 11: gulmora.control.v1.Lineage
+	(*Rollout)(nil),             // 12: gulmora.control.v1.Rollout
+	(*SwapCheck)(nil),           // 13: gulmora.control.v1.SwapCheck
+	(*SwapVerdict)(nil),         // 14: gulmora.control.v1.SwapVerdict
+	(*ScopeRecord)(nil),         // 15: gulmora.control.v1.ScopeRecord
+	(*Access)(nil),              // 16: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -1019,29 +1125,31 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 2: gulmora.control.v1.DesiredState.target:type_name -> gulmora.control.v1.Version
 	0,  // 3: gulmora.control.v1.DesiredState.phase:type_name -> gulmora.control.v1.CutoverPhase
 	2,  // 4: gulmora.control.v1.DesiredState.lagging_groups:type_name -> gulmora.control.v1.CohortGroup
-	8,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
+	9,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
 	4,  // 6: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
-	7,  // 7: gulmora.control.v1.DesiredState.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
-	10, // 8: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
-	11, // 9: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
-	11, // 10: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
-	12, // 11: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
-	13, // 12: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
-	14, // 13: gulmora.control.v1.DesiredState.reference_table:type_name -> gulmora.control.v1.ScopeRecord
-	3,  // 14: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
-	5,  // 15: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	3,  // 16: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	6,  // 17: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	15, // 18: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
-	9,  // 19: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
-	10, // 20: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
-	3,  // 21: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	16, // 22: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 7: gulmora.control.v1.DesiredState.registry_delta:type_name -> gulmora.control.v1.RegistryDelta
+	8,  // 8: gulmora.control.v1.DesiredState.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
+	11, // 9: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
+	12, // 10: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
+	12, // 11: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
+	13, // 12: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
+	14, // 13: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
+	15, // 14: gulmora.control.v1.DesiredState.reference_table:type_name -> gulmora.control.v1.ScopeRecord
+	3,  // 15: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	6,  // 16: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	3,  // 17: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	7,  // 18: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	16, // 19: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	10, // 20: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
+	11, // 21: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
+	4,  // 22: gulmora.control.v1.RegistryDelta.changes:type_name -> gulmora.control.v1.Registry
+	3,  // 23: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	17, // 24: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -1060,7 +1168,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_desired_state_proto_rawDesc), len(file_gulmora_control_v1_desired_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,7 @@ const (
 // Status is the state that a worker sends to a router, on connection and on
 // every change. Liveness and load travel in the link's heartbeats. In the other
 // direction a router sends gulmora.control.v1.DesiredState, with the registry
-// in the first message and whenever it changes.
+// in the first message, and its delta whenever it changes.
 type Status struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`

@@ -57,9 +57,6 @@ func (r *Reader) GetOverview(ctx context.Context) (*controlv1.Status, error) {
 		}
 		return nil, err
 	}
-	if status.Health == nil {
-		status.Health = &controlv1.Health{Problems: []*controlv1.Problem{health.DiagnoseOldLeader(status.GetLeader())}}
-	}
 	return status, nil
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
+	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -120,8 +121,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 	ticks := time.Tick(clockPollInterval)
 	for {
 		if k.holder.IsRenewalDue(k.node.Clock.Now()) {
-			request := k.newRequest()
-			calls.Go(func() { wakeup.SendUnlessDone(ctx, results, k.sendRenewal(ctx, request)) })
+			request, registry := k.newRequest(), k.holder.GetDesiredState().GetRegistry()
+			calls.Go(func() { wakeup.SendUnlessDone(ctx, results, k.sendRenewal(ctx, request, registry)) })
 		}
 		select {
 		case <-ctx.Done():
@@ -158,9 +159,13 @@ func (k *Keeper) newRequest() *controlv1.RenewRequest {
 	return request
 }
 
-func (k *Keeper) sendRenewal(ctx context.Context, request *controlv1.RenewRequest) renewalResult {
+// sendRenewal takes the registry that request names.
+func (k *Keeper) sendRenewal(ctx context.Context, request *controlv1.RenewRequest, registry *controlv1.Registry) renewalResult {
 	start := time.Now()
 	response, err := k.client.Renew(ctx, request)
+	if desired := response.GetDesiredState(); desired.GetRegistryDelta() != nil {
+		err = registrydelta.Expand(desired, registry)
+	}
 	if requester := response.GetRecoveryRequester(); requester != nil {
 		admin := pki.Identity{Name: core.NodeName(requester.GetName()), Role: core.RoleOperator, Generation: requester.GetGeneration()}
 		if revocation := k.node.Credentials.CheckRevocation(admin); revocation != nil {
@@ -250,7 +255,7 @@ func (k *Keeper) relinquishLease(ctx context.Context) {
 	k.publishLease()
 	ctx, cancel := context.WithTimeout(ctx, relinquishTimeout)
 	defer cancel()
-	if result := k.sendRenewal(ctx, k.newRequest()); result.err != nil {
+	if result := k.sendRenewal(ctx, k.newRequest(), k.holder.GetDesiredState().GetRegistry()); result.err != nil {
 		k.node.Logger.Warn("lease not relinquished; it will expire", "error", result.err)
 	}
 }

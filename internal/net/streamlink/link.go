@@ -91,6 +91,12 @@ func (l *link) SendState(message proto.Message) {
 	l.Flush()
 }
 
+// SendEncodedState is SendState for a message that many links send. The caller must not modify encoded afterward.
+func (l *link) SendEncodedState(encoded []byte) {
+	l.enqueue(event{kind: eventState, payload: encoded})
+	l.Flush()
+}
+
 // SendSuspects sends updates to the peer's HandleSuspects.
 func (l *link) SendSuspects(updates *workerv1.SuspectUpdates) {
 	l.enqueueMessage(eventSuspects, 0, updates)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
@@ -27,6 +28,8 @@ type Server struct {
 	logger      *slog.Logger
 	mux         *http.ServeMux
 	protocols   map[string]protocolHandler
+	// revocationLog limits the warnings about a removed node that keeps running, and reconnects several times a second.
+	revocationLog rate.Sometimes
 }
 
 type protocolHandler struct {
@@ -44,7 +47,10 @@ type httpPeer struct {
 
 // NewServer returns a Server that has no handlers.
 func NewServer(credentials *pki.Credentials, logger *slog.Logger) *Server {
-	return &Server{credentials: credentials, logger: logger, mux: http.NewServeMux(), protocols: map[string]protocolHandler{}}
+	return &Server{
+		credentials: credentials, logger: logger, mux: http.NewServeMux(), protocols: map[string]protocolHandler{},
+		revocationLog: rate.Sometimes{First: 10, Interval: 10 * time.Second},
+	}
 }
 
 // HandleProtocol serves an ALPN protocol to peers that have one of roles. The
@@ -59,7 +65,7 @@ func (s *Server) HandleHTTP(pattern string, roles []core.Role, handler http.Hand
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		peer, err := s.authorizePeer(request.TLS, roles)
 		if err != nil {
-			s.logger.Warn("request refused", "path", request.URL.Path, "error", err)
+			s.logRefusal("request refused", err, "path", request.URL.Path)
 			code := connect.CodePermissionDenied
 			if peer.Role == core.RoleControl && errors.Is(err, pki.ErrRevoked) {
 				code = connect.CodeUnavailable // The node may be forwarding a call, whose sender must try another.
@@ -69,6 +75,15 @@ func (s *Server) HandleHTTP(pattern string, roles []core.Role, handler http.Hand
 		}
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerContextKey{}, httpPeer{peer, request.TLS.PeerCertificates[0]})))
 	})
+}
+
+func (s *Server) logRefusal(message string, cause error, attributes ...any) {
+	log := func() { s.logger.Warn(message, append(attributes, "error", cause)...) }
+	if errors.Is(cause, pki.ErrRevoked) {
+		s.revocationLog.Do(log)
+	} else {
+		log()
+	}
 }
 
 // PeerFromContext returns the caller of a HandleHTTP handler.
@@ -172,7 +187,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, protocols
 	defer context.AfterFunc(ctx, closeSocket)()
 	peer, err := s.authorizePeer(&state, handler.roles)
 	if err != nil {
-		s.logger.Warn("connection refused", "protocol", state.NegotiatedProtocol, "error", err)
+		s.logRefusal("connection refused", err, "protocol", state.NegotiatedProtocol)
 		return
 	}
 	handler.handle(ctx, &Conn{Conn: connection, Peer: peer, Protocol: state.NegotiatedProtocol})

@@ -114,6 +114,8 @@ func (c *connector) newReceiver(member core.Member, client link) receiver {
 func (c *connector) runWorkerLink(ctx context.Context, member core.Member, client link) error {
 	events := &workerReceiver{receiver: c.newReceiver(member, client)}
 	events.worker = newWorker(events.upstream)
+	events.states = c.states.Subscribe(client)
+	defer events.states.Cancel()
 	c.scheduler.addWorker(events.worker)
 	err := client.Run(ctx, events)
 	c.scheduler.removeWorker(events.worker)

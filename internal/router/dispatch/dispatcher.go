@@ -83,6 +83,7 @@ func (d *Dispatcher) runTimers(ctx context.Context) {
 // members of its registry. It does not block.
 func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 	d.suspects.SetWorkerCount(len(controlapi.ListMembers(desired.GetRegistry(), core.RoleWorker)))
+	d.states.Publish(desired)
 	d.scheduler.applyDesiredState(desired)
 }
 

@@ -115,6 +115,7 @@ func (w *testWorker) Start(streamID streamlink.StreamID, request *workerv1.Reque
 	return nil
 }
 func (w *testWorker) Cancel(streamID streamlink.StreamID)  { w.canceled.Store(streamID, true) }
+func (*testWorker) SendEncodedState([]byte)                {}
 func (*testWorker) SendState(proto.Message)                {}
 func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
 func (*testWorker) SendClaim(*workerv1.SlotClaim)          {}

@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
+	"github.com/gulmora/gulmora/internal/router/statefeed"
 )
 
 // lookupBatchSize is the number of outputs whose streams are looked up together.
@@ -205,6 +206,7 @@ func (r *receiver) handleClose() {
 type workerReceiver struct {
 	receiver
 	worker *worker
+	states *statefeed.Subscription
 }
 
 // HandleState implements streamlink.Receiver.
@@ -217,6 +219,7 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 		return err
 	}
 	r.upstream.client.EnableReceipts()
+	r.states.SetClusterVersion(status.GetClusterVersion())
 	if status.acceptsClaims() && r.worker.status.Status == nil { // Only this goroutine writes the status.
 		r.upstream.client.SubscribeToPace()
 		r.upstream.acceptsWindows.Store(true)

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -70,11 +68,7 @@ func (s *scheduler) getDesiredState() *controlv1.DesiredState {
 func (s *scheduler) applyDesiredState(desired *controlv1.DesiredState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	update := desired
-	if s.desired != nil && desired.GetRegistry().GetLogIndex() == s.desired.GetRegistry().GetLogIndex() {
-		update = proto.CloneOf(desired)
-		update.Registry = nil
-	} else {
+	if s.desired == nil || desired.GetRegistry().GetLogIndex() != s.desired.GetRegistry().GetLogIndex() {
 		s.routerCount = len(controlapi.ListMembers(desired.GetRegistry(), core.RoleRouter))
 		s.peers.linksChanged.Notify()
 	}
@@ -87,7 +81,6 @@ func (s *scheduler) applyDesiredState(desired *controlv1.DesiredState) {
 	s.drainsChanged.Notify()
 	for _, connected := range s.workers.members {
 		connected.applyRegistry(desired.GetRegistry())
-		connected.client.SendState(update)
 	}
 	for _, connected := range s.peers.members {
 		connected.applyRegistry(desired.GetRegistry())
@@ -112,7 +105,6 @@ func (s *scheduler) addWorker(added *worker) {
 	defer s.mutex.Unlock()
 	s.workers.addWorker(added)
 	added.applyRegistry(s.desired.GetRegistry())
-	added.client.SendState(s.desired)
 }
 
 func (s *scheduler) removeWorker(removed *worker) {

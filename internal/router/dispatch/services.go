@@ -16,6 +16,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/router/prefill"
+	"github.com/gulmora/gulmora/internal/router/statefeed"
 	"github.com/gulmora/gulmora/internal/router/suspect"
 )
 
@@ -36,6 +37,7 @@ type services struct {
 	metrics   *metrics
 	recorder  *bake.Recorder
 	scheduler *scheduler
+	states    statefeed.Feed
 	prefill   *prefill.Meter
 	suspects  *suspect.Table
 	// requestMemory bounds the bodies that peers send. It is nil in tests.

@@ -32,6 +32,7 @@ type link interface {
 	SubscribeToPace()
 	TakePace() *workerv1.Pace
 	SendState(message proto.Message)
+	SendEncodedState(encoded []byte)
 	SendSuspects(updates *workerv1.SuspectUpdates)
 	SendClaim(claim *workerv1.SlotClaim)
 	ExtendWindow(streamID streamlink.StreamID, byteCount int)
