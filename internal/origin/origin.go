@@ -53,6 +53,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		return err
 	}
 	defer versions.Close()
+	enableWriteBuffer(versions)
 	pushes, err := loadPushLog(n.Config.DataDir, n.Logger)
 	if err != nil {
 		return err

@@ -125,14 +125,19 @@ func TestPushUsesAnotherOriginWhenOneIsFull(t *testing.T) {
 func TestPushResumesAfterWriteErrors(t *testing.T) {
 	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		request := newRequest(t, "v1", synthetic.Options{})
-		var emptyReportCount atomic.Int32
+		const faultDuration = 2 * time.Second
+		var fault sync.Once
 		request.ReportProgress = func(progress push.Progress) {
 			if progress.DoneBytes == 0 {
-				f.origins[0].disk.SetFaults(faultdisk.Faults{Full: emptyReportCount.Add(1) == 1})
+				fault.Do(func() {
+					f.origins[0].disk.SetFaults(faultdisk.Faults{Full: true})
+					time.AfterFunc(faultDuration, func() { f.origins[0].disk.SetFaults(faultdisk.Faults{}) })
+				})
 			}
 		}
+		startTime := time.Now()
 		require.True(t, f.origins[0].hasCopy(f.publishVersion(t, request)))
-		require.Greater(t, emptyReportCount.Load(), int32(1))
+		require.GreaterOrEqual(t, time.Since(startTime), faultDuration, "a copy in memory was confirmed")
 	})
 }
 

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
@@ -41,14 +39,15 @@ type preparation struct {
 
 // lockedFiles is a verified version in host memory.
 type lockedFiles struct {
-	snapshot   *store.Snapshot
+	snapshot *store.Snapshot
+	// memory is nil for the store's memory copy, and otherwise locks the disk's files in the page cache.
 	memory     *hostmemory.Files
 	isUnlocked atomic.Bool
 }
 
 // isIntact reports whether a reader of the files gets the bytes that were hashed.
 func (f *lockedFiles) isIntact() bool {
-	return f != nil && !f.isUnlocked.Load() && f.memory.IsUnchanged() && f.snapshot.CheckLoaded() == nil
+	return f != nil && !f.isUnlocked.Load() && (f.memory == nil || f.memory.IsUnchanged()) && f.snapshot.CheckLoaded() == nil
 }
 
 // preparations has the versions that have been inspected.
@@ -67,9 +66,7 @@ type preparer struct {
 	engine  engine.Engine
 	stager  *stager
 	changed wakeup.Signal
-	// lockableBytes has the capacity memoryLimit.
-	memoryLimit   units.Bytes
-	lockableBytes *semaphore.Weighted
+	memory  *memoryBudget
 
 	// jobs is owned by the reconciler's goroutine.
 	jobs  map[core.Digest]*preparationJob
@@ -87,19 +84,15 @@ type preparationJob struct {
 func newPreparer(adapter engine.Engine, stager *stager, memoryLimit units.Bytes, changed wakeup.Signal) *preparer {
 	return &preparer{
 		engine: adapter, stager: stager, changed: changed, jobs: map[core.Digest]*preparationJob{},
-		memoryLimit: memoryLimit, lockableBytes: semaphore.NewWeighted(int64(memoryLimit)),
+		memory: newMemoryBudget(stager.versions, memoryLimit),
 	}
 }
 
 // setVersions prepares exactly digests, until ctx ends. Earlier ones have precedence in host memory.
 func (p *preparer) setVersions(ctx context.Context, digests []core.Digest, getSize func(core.Digest) int64) {
-	jobs, spareBytes := map[core.Digest]*preparationJob{}, int64(p.memoryLimit)
+	jobs, fitting := map[core.Digest]*preparationJob{}, p.memory.selectVersions(digests, getSize)
 	for _, digest := range digests {
-		fits := getSize(digest) <= spareBytes
-		if fits {
-			spareBytes -= getSize(digest)
-		}
-		job := p.jobs[digest]
+		job, fits := p.jobs[digest], fitting[digest]
 		if job == nil {
 			job = p.startJob(ctx, digest, fits)
 		} else if job.fitsInMemory.Load() != fits {
@@ -196,6 +189,7 @@ func (p *preparer) prepareVersion(ctx context.Context, digest core.Digest, job *
 	case result.failure != nil:
 		return result.failure
 	case result.NoSwapReason != "":
+		weights.ReleaseMemory() // A start reads the files once, and the engine may need the memory.
 		<-ctx.Done()
 		return nil
 	default:
@@ -210,9 +204,11 @@ func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *p
 		return err
 	}
 	fitsInMemory := job.fitsInMemory.Load()
-	result.lockProblem = fmt.Sprintf("the version does not fit in host_memory_limit %v", p.memoryLimit)
-	result.canBeLocked = weights.Manifest().TotalBytes() <= int64(p.memoryLimit)
-	if fitsInMemory {
+	result.lockProblem = fmt.Sprintf("the version does not fit in host_memory_limit %v", p.memory.limit)
+	result.canBeLocked = weights.Manifest().TotalBytes() <= int64(p.memory.limit)
+	if snapshot.IsInMemory() {
+		result.locked, result.lockProblem = &lockedFiles{snapshot: snapshot}, ""
+	} else if fitsInMemory {
 		locked, unlock, err := p.lockFiles(ctx, weights, snapshot)
 		if err != nil {
 			result.lockProblem, result.canBeLocked = err.Error(), false
@@ -241,8 +237,8 @@ func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *p
 
 // lockFiles waits for the memory that other versions are giving up.
 func (p *preparer) lockFiles(ctx context.Context, weights *store.Version, snapshot *store.Snapshot) (_ *lockedFiles, unlock func(), _ error) {
-	sizeBytes := weights.Manifest().TotalBytes()
-	if err := p.lockableBytes.Acquire(ctx, sizeBytes); err != nil {
+	release, err := p.memory.reserveBytes(ctx, weights.Manifest().TotalBytes())
+	if err != nil {
 		return nil, nil, err
 	}
 	var paths []string
@@ -251,13 +247,13 @@ func (p *preparer) lockFiles(ctx context.Context, weights *store.Version, snapsh
 	}
 	memory, err := hostmemory.Lock(ctx, paths)
 	if err != nil {
-		p.lockableBytes.Release(sizeBytes)
+		release()
 		return nil, nil, err
 	}
 	locked := &lockedFiles{snapshot: snapshot, memory: memory}
 	return locked, func() {
 		locked.isUnlocked.Store(true)
+		release() // Unlock takes seconds, which a new target must not wait for.
 		memory.Unlock()
-		p.lockableBytes.Release(sizeBytes)
 	}, nil
 }

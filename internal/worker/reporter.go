@@ -103,7 +103,7 @@ func (r *reporter) buildStatus(view engineView) *workerv1.Status {
 
 func (r *reporter) listStoredDigests() (digests [][]byte) {
 	for _, version := range r.versions.List() {
-		if digest := version.Manifest().Digest(); version.GetStatus().Complete {
+		if digest := version.Manifest().Digest(); version.GetStatus().Durable {
 			digests = append(digests, digest[:])
 		}
 	}

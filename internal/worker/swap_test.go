@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -229,19 +230,28 @@ func TestHostMemoryHoldsTheVersionThatIsNeededNext(t *testing.T) {
 	})
 }
 
+// getWeightsPath returns the file that an engine would load.
 func (f *fixture) getWeightsPath(version *controlv1.Version) string {
+	if directory, found := store.FindMemoryDirectory(f.workerNode.Config.DataDir, controlapi.GetDigest(version)); found {
+		return filepath.Join(directory, "weights")
+	}
+	return f.getDiskWeightsPath(version)
+}
+
+func (f *fixture) getDiskWeightsPath(version *controlv1.Version) string {
 	_, directory, err := store.InspectVersion(f.workerNode.Config.DataDir, controlapi.GetDigest(version))
 	require.NoError(f.test, err)
 	return filepath.Join(directory, "weights")
 }
 
-// corruptWeightsSilently preserves the file's modification time.
+// corruptWeightsSilently changes the copies on the disk and in memory, and preserves their modification times.
 func (f *fixture) corruptWeightsSilently(version *controlv1.Version) {
-	path := f.getWeightsPath(version)
-	before, err := os.Stat(path)
-	require.NoError(f.test, err)
-	enginetest.CorruptFile(f.test, path)
-	require.NoError(f.test, os.Chtimes(path, before.ModTime(), before.ModTime()))
+	for _, path := range slices.Compact([]string{f.getDiskWeightsPath(version), f.getWeightsPath(version)}) {
+		before, err := os.Stat(path)
+		require.NoError(f.test, err)
+		enginetest.CorruptFile(f.test, path)
+		require.NoError(f.test, os.Chtimes(path, before.ModTime(), before.ModTime()))
+	}
 }
 
 func TestWorkerDrainsOnlyAfterItHasVerifiedTheTarget(t *testing.T) {

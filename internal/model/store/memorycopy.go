@@ -43,6 +43,23 @@ type MemoryOptions struct {
 	IsWriteBuffer bool
 }
 
+// EnableMemory must precede the first call of Stage. It frees the memory that a killed process has left.
+func (s *Store) EnableMemory(options MemoryOptions) {
+	s.memory = options
+	shm.RemoveOrphans(string(options.Owner))
+}
+
+// reserveMemory returns nil unless a new version may use memory. One that has files on the disk continues there.
+func (s *Store) reserveMemory(ctx context.Context, m *manifest.Manifest) (release func()) {
+	if s.memory.Reserve == nil {
+		return nil
+	}
+	if _, err := s.options.FS.Stat(filepath.Join(s.getVersionDirectory(m.Digest()), filesDirectoryName)); err == nil {
+		return nil
+	}
+	return s.memory.Reserve(ctx, m)
+}
+
 var errMemoryReleased = errors.New("the version's copy in memory was released")
 
 // memoryCopy does the I/O on a version's files in shared memory.
@@ -61,32 +78,13 @@ type memoryCopy struct {
 	files []shm.File
 }
 
-// createMemoryCopy returns nil without an error if options refuse the version.
-func createMemoryCopy(ctx context.Context, options MemoryOptions, stored *fileSet) (*memoryCopy, error) {
-	if options.Reserve == nil {
-		return nil, nil //nolint:nilnil // The store uses only the disk.
+func (c *memoryCopy) createFiles(owner core.Role, stored *fileSet) (err error) {
+	if fileCount := len(c.manifest.Files()); fileCount > maxMemoryFileCount {
+		return fmt.Errorf("the version has %d files, and the limit is %d", fileCount, maxMemoryFileCount)
 	}
-	m := stored.manifest
-	if len(m.Files()) > maxMemoryFileCount {
-		return nil, fmt.Errorf("the version has %d files, and the limit is %d", len(m.Files()), maxMemoryFileCount)
+	if c.directory, err = shm.CreateDirectory(string(owner)); err != nil {
+		return err
 	}
-	c := &memoryCopy{manifest: m, files: []shm.File{}, releaseReservation: options.Reserve(ctx, m)}
-	if c.releaseReservation == nil {
-		return nil, nil //nolint:nilnil // The version does not fit.
-	}
-	var err error
-	if c.directory, err = shm.CreateDirectory(string(options.Owner)); err != nil {
-		c.releaseReservation()
-		return nil, err
-	}
-	if err := c.createFiles(stored); err != nil {
-		c.close()
-		return nil, err
-	}
-	return c, nil
-}
-
-func (c *memoryCopy) createFiles(stored *fileSet) (err error) {
 	paths := &fileSet{fs: disk.System{}, directory: c.directory.Path, manifest: c.manifest}
 	for fileIndex, file := range c.manifest.Files() {
 		created, err := stored.fs.CreateMemoryFile(paths.getPath(fileIndex), file.Size, c.manifest.TotalBytes())
@@ -167,7 +165,9 @@ func (c *memoryCopy) close() {
 	c.buffers.Clear()
 	// A successor allocates as fast as this frees, so it need not wait.
 	c.releaseReservation()
-	c.directory.Remove()
+	if c.directory != nil {
+		c.directory.Remove()
+	}
 	for _, file := range files {
 		_ = file.Close() // The mapping is valid.
 	}

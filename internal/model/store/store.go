@@ -10,7 +10,7 @@
 // block that it does not have. The manifest's format version also covers this
 // layout.
 //
-// With MemoryOptions, a new version's blocks go to a memory copy instead, from
+// After Store.EnableMemory, a new version's blocks go to a memory copy instead, from
 // which a background loop writes them to the disk. If memory runs out or is
 // damaged, the version continues on the disk.
 //
@@ -45,7 +45,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/file/disk"
-	"github.com/gulmora/gulmora/internal/file/shm"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -74,7 +73,6 @@ type Options struct {
 	FS disk.FS
 	// QuotaBytes limits GetUsedBytes; 0 is no limit.
 	QuotaBytes int64
-	Memory     MemoryOptions
 	Logger     *slog.Logger
 }
 
@@ -88,6 +86,7 @@ type Store struct {
 	repairs   *repairQueue
 	sharing   sharingMeter
 	counters  counters
+	memory    MemoryOptions
 
 	// changeMutex serializes Stage, Remove and Close, which do I/O. It is
 	// acquired before mutex.
@@ -124,9 +123,6 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, err
 	}
 	s.resumeDeletions()
-	if options.Memory.Reserve != nil {
-		shm.RemoveOrphans(string(options.Memory.Owner))
-	}
 	for _, digest := range digests {
 		if err := s.openVersion(digest); err != nil {
 			// The files stay: Stage rehashes them when a peer supplies the manifest.
@@ -145,7 +141,7 @@ func (s *Store) openVersion(digest core.Digest) error {
 		return err
 	}
 	version := newVersion(s, m)
-	_ = s.options.FS.RemoveAll(filepath.Join(version.files.directory, memoryLinkName)) // Nothing follows a link that remains.
+	_ = os.Remove(filepath.Join(version.files.directory, memoryLinkName)) // Nothing follows a link that remains.
 	version.start(true, nil)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -241,6 +237,17 @@ func (s *Store) List() []*Version {
 // It retains encodedManifest. The error matches ErrNoSpace if the version does
 // not fit, and manifest.ErrDigestMismatch if encodedManifest is wrong.
 func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest []byte) (*Version, error) {
+	m, err := manifest.Decode(encodedManifest, digest)
+	if err != nil {
+		return nil, err
+	}
+	// The reservation may wait for the removal of another version, so it precedes the lock.
+	releaseMemory := s.reserveMemory(ctx, m)
+	defer func() {
+		if releaseMemory != nil {
+			releaseMemory()
+		}
+	}()
 	s.changeMutex.Lock()
 	defer s.changeMutex.Unlock()
 	if s.closed {
@@ -249,10 +256,6 @@ func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest [
 	if version, found := s.Lookup(digest); found {
 		return version, nil
 	}
-	m, err := manifest.Decode(encodedManifest, digest)
-	if err != nil {
-		return nil, err
-	}
 	version := newVersion(s, m)
 	_, err = s.options.FS.Stat(version.Directory())
 	hasFiles := !errors.Is(err, fs.ErrNotExist)
@@ -260,8 +263,9 @@ func (s *Store) Stage(ctx context.Context, digest core.Digest, encodedManifest [
 	if err := s.allocateVersion(ctx, version, hasFiles, plan); err != nil {
 		return nil, fmt.Errorf("stage version %s: %w", digest.Short(), classifyError(err))
 	}
-	if !hasFiles {
-		version.createMemoryCopy(ctx, s.options.Memory)
+	if !hasFiles && releaseMemory != nil {
+		version.createMemoryCopy(s.memory, releaseMemory)
+		releaseMemory = nil
 	}
 	version.start(hasFiles, plan)
 	s.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/gulmora/gulmora/internal/file/shm"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -47,15 +48,15 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 }
 
 // createMemoryCopy precedes start. After a failure the version uses only the disk.
-func (v *Version) createMemoryCopy(ctx context.Context, options MemoryOptions) {
-	memory, err := createMemoryCopy(ctx, options, v.files)
-	if err != nil {
+func (v *Version) createMemoryCopy(options MemoryOptions, releaseReservation func()) {
+	memory := &memoryCopy{manifest: v.manifest, files: []shm.File{}, releaseReservation: releaseReservation}
+	if err := memory.createFiles(options.Owner, v.files); err != nil {
+		memory.close()
 		v.faults.recordMemoryFallback(err)
+		return
 	}
-	if memory != nil {
-		v.memoryCopy, v.blockReader.memory, v.blockWriter.memory = memory, memory, memory
-		v.blockTable.memory.phase, v.blockTable.memory.isWriteBuffer = memoryActive, options.IsWriteBuffer
-	}
+	v.memoryCopy, v.blockReader.memory, v.blockWriter.memory = memory, memory, memory
+	v.blockTable.memory.phase, v.blockTable.memory.isWriteBuffer = memoryActive, options.IsWriteBuffer
 }
 
 // start launches the background work, before any other goroutine has v.

@@ -70,6 +70,9 @@ func CorruptFile(test testing.TB, path string) {
 	test.Helper()
 	content, err := os.ReadFile(path)
 	require.NoError(test, err)
+	if info, err := os.Stat(path); err == nil && info.Mode()&0o200 == 0 {
+		require.NoError(test, os.Chmod(path, 0o640)) // A file in memory is read-only.
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(test, err)
 	defer file.Close()
