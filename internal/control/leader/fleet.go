@@ -2,9 +2,7 @@ package leader
 
 import (
 	"bytes"
-	"cmp"
 	"math"
-	"slices"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
 	"github.com/gulmora/gulmora/internal/control/state"
@@ -42,9 +40,6 @@ func (a assessment) measureFleet() *measuredFleet {
 	fleet.loadForecasts, fleet.incomingReports = make([]loadForecast, 0, memberCount), make([]*controlv1.WorkerVersion, 0, memberCount)
 	for _, site := range a.gate.Sites {
 		workers := a.listSiteWorkers(site.Site, a.now)
-		slices.SortFunc(workers, func(first, second siteWorker) int {
-			return cmp.Compare(first.member.GetName(), second.member.GetName())
-		})
 		fleet.lacksReport = fleet.lacksReport || !a.hasFreshWorkers(a.getSiteView(site.Site, a.now), a.now)
 		firstIndex := len(fleet.Workers)
 		for _, worker := range workers {

@@ -24,7 +24,7 @@ const (
 
 // gateProgress records when a site last came closer to passing the gate. It keeps maxima, as rolloutProgress does.
 type gateProgress struct {
-	// advancedAt is also the last time at which the site passed the gate.
+	// advancedAt is also the last time at which the site passed the gate, or most of the fleet did not.
 	advancedAt                 clock.Instant
 	verifiedSlots, stagedBytes int64
 }
@@ -49,12 +49,14 @@ func (s step) advanceWithdrawals() {
 
 // recordGateProgress ignores stale reports, and the loads of workers that count already, because neither lets a site pass.
 func (a assessment) recordGateProgress() {
+	// After a cause that delays every site, such as a pause of the leader, the last ones to report are not at fault.
+	isFleetBlocked := !a.gate.SelectSites(state.SiteGate.Passes).CoversFleet()
 	for _, site := range a.gate.Sites {
 		progress := &a.getSiteProgress(site.Name).gate
-		if progress.advancedAt == 0 || site.Passes() {
+		if progress.advancedAt == 0 || site.Passes() || isFleetBlocked {
 			*progress = gateProgress{advancedAt: a.now}
 		}
-		if site.Capacity == nil || site.Passes() {
+		if site.Capacity == nil || site.Passes() || isFleetBlocked {
 			continue
 		}
 		var stagedBytes int64

@@ -171,3 +171,16 @@ func TestStageOnlyRolloutWithdrawsNoSiteBeforeItsPromotion(t *testing.T) {
 	f.execute("promote_rollout {}")
 	require.Less(t, f.runUntilState("active"), time.Second)
 }
+
+func TestSiteThatLagsAfterAFleetWideDelayIsNotWithdrawn(t *testing.T) {
+	f := newFleet(t, true)
+	f.setReadyWorkerCounts(0)
+	f.execute(startV2WithWithdrawal)
+	f.runFor(10 * time.Second)
+	for _, s := range f.sites {
+		s.setReadyWorkerCount(workersPerSite)
+		f.runFor(time.Second)
+	}
+	require.Equal(t, "active", f.getRolloutState())
+	require.Empty(t, f.getStatus().GetRollout().GetWithdrawnSites())
+}
