@@ -91,3 +91,16 @@ matrix:
       timeline:
         - {name: fix, at: upgrade.active, rollout: {version: v3}, expect: {deadline: 120s}}
         - {name: rollback, at: fix.active, rollback: {}, expect: {deadline: 20s}}
+
+    # The rollout must stall with site3 in service, until the operator lets it withdraw that site.
+    - name: withdrawal-after-a-stall
+      timeline:
+        - {name: upgrade, expect: {excluded_sites: [site3]}}
+        - {name: outage, targets: [site3-worker1, site3-worker2], fault: {kind: crash}}
+        - {name: promotion, at: upgrade.stalled + 1s, command: [rollout, promote, --withdraw-sites]}
+        - {name: recovery, at: upgrade.end, targets: [site3-router1, site3-router2], catch_up: {deadline: 10s}}
+        - {name: settled, at: recovery.end + 2s}
+      windows:
+        - {name: availability, excluded_sites: [site3]}
+        - {name: stall, to: promotion.start, max_failed: 0}
+        - {name: recovered, from: recovery.end, max_failed: 0}
