@@ -27,13 +27,21 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	for _, residentVersionLimit := range []int{2, 1} {
 		t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
 			t.Parallel()
-			upgradeUnderLoad(t, release, residentVersionLimit)
+			upgradeUnderLoad(deploymenttest.InstallRelease(t, release, residentVersionLimit))
 		})
 	}
+	t.Run("swaps", func(t *testing.T) {
+		t.Parallel()
+		f := deploymenttest.InstallRelease(t, release, 1, "swap_delay: 10ms", "load_delay: 500ms")
+		const waitForSwaps = "until gulmora status | grep 'workers will swap weights'; do sleep 0.2; done"
+		f.RunWithRelease(waitForSwaps)
+		upgradeUnderLoad(f)
+		require.NotContains(t, f.RunScript(waitForSwaps), "will start an engine")
+	})
 }
 
-func upgradeUnderLoad(t *testing.T, release string, residentVersionLimit int) {
-	f := deploymenttest.InstallRelease(t, release, residentVersionLimit)
+func upgradeUnderLoad(f *deploymenttest.UpgradedFleet) {
+	t := f.T
 	balancer := startBalancer(f.Workstation)
 	checkTraffic := startCheckedTraffic(f, balancer)
 	f.RunScript("gulmora quorum backup before-upgrade.backup\ngulmora init fleet/provisioned.yaml --dir fleet")

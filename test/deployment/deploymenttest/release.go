@@ -52,12 +52,16 @@ type FleetStatus struct {
 	ClusterVersion uint32 `json:"cluster_version"`
 }
 
-// InstallRelease returns a fleet that serves v2 at epoch 2, and has the API keys default and web.
-func InstallRelease(t *testing.T, releaseDirectory string, residentVersionLimit int) *UpgradedFleet {
+// InstallRelease returns a fleet that serves v2 at epoch 2, and has the API keys default and web. fakeSettings are YAML members of engine.fake.
+func InstallRelease(t *testing.T, releaseDirectory string, residentVersionLimit int, fakeSettings ...string) *UpgradedFleet {
 	f := &UpgradedFleet{Workstation: NewWorkstation(t), ReleaseDirectory: releaseDirectory}
 	description := ReadFile(t, filepath.Join(releaseDirectory, "deploy/fleet.yaml"))
 	require.Contains(t, description, "resident_version_limit: 2")
 	description = strings.Replace(description, "resident_version_limit: 2", fmt.Sprint("resident_version_limit: ", residentVersionLimit), 1)
+	if len(fakeSettings) > 0 {
+		require.Contains(t, description, "    type: fake")
+		description = strings.Replace(description, "    type: fake", "    type: fake\n    fake: {"+strings.Join(fakeSettings, ", ")+"}", 1)
+	}
 	f.WriteFile("fleet.yaml", []byte(f.Localize(description)))
 	f.Environment = append(f.Environment, "GULMORA_CLUSTER="+f.GetPath("fleet/cluster.json"), "RELEASE="+releaseDirectory)
 	f.RunWithRelease(`gulmora init fleet.yaml --dir fleet
