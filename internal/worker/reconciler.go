@@ -115,6 +115,11 @@ func (r *reconciler) buildGoal(view engineView) lifecycle.Goal {
 		}
 		goal.Versions[digest] = version
 	}
+	for _, engine := range r.machine.ListEngines() {
+		if _, isStaged := goal.Versions[engine.Version]; !isStaged && r.stager.isComplete(engine.Version) {
+			goal.Retired = append(goal.Retired, engine.Version)
+		}
+	}
 	return goal
 }
 

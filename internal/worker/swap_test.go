@@ -172,23 +172,37 @@ func TestRollbackDuringASwapCostsNoStart(t *testing.T) {
 func TestCutoverDuringAStartFinishesItAndThenSwaps(t *testing.T) {
 	const elapsed = loadDelay / 2
 	for name, test := range map[string]struct {
-		banReason string
-		expected  time.Duration
-	}{"swap": {"", loadDelay - elapsed + swapDelay}, "banned": {"the ban's reason", loadDelay}} {
+		banReason                  string
+		isAborted, hasSecondCommit bool
+		expectsSwapped             bool
+	}{
+		"one commit":     {expectsSwapped: true},
+		"two commits":    {hasSecondCommit: true, expectsSwapped: true},
+		"banned":         {banReason: "the ban's reason"},
+		"aborted target": {isAborted: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-				v1, v2 := f.startSwappableVersion(), f.pushConfirmedVersion("v2")
+				started, next := f.startSwappableVersion(), f.pushConfirmedVersion("v2")
 				f.desired.ReferenceTable[0].BanReason = test.banReason
-				f.stageVersion(v2)
+				f.stageVersion(next)
 				f.stopWorker()
 				f.startWorker()
 				startTime := time.Now()
+				if test.isAborted {
+					started, next = next, started
+					f.setTarget(started, workerName)
+				}
 				f.sendDesiredState()
 				time.Sleep(elapsed)
-				require.Equal(t, stateLoading, f.getVersionReport(v1).GetState())
-				f.activateVersion(v2)
-				require.InDelta(t, elapsed+test.expected, time.Since(startTime), float64(time.Second))
-				require.Equal(t, test.banReason == "", f.isSwapped(v2))
+				require.Equal(t, stateLoading, f.getVersionReport(started).GetState())
+				if test.hasSecondCommit {
+					f.desired.Current, next = next, f.pushConfirmedVersion("v3")
+				}
+				f.activateVersion(next)
+				expected := map[bool]time.Duration{true: loadDelay + swapDelay, false: elapsed + loadDelay}[test.expectsSwapped]
+				require.InDelta(t, expected, time.Since(startTime), float64(time.Second))
+				require.Equal(t, test.expectsSwapped, f.isSwapped(next))
 			})
 		})
 	}

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the sixth audit in journal/promise-audit.md, and independent testing of 141606f
-- **Tests:** `TestConfirmationOnVLLMKeepsAStaleSwapFromClients` in `test/engines`; `TestNewReleaseCostsOneStartAndItsRollbackNone` in `test/worker`; `swapconfirmation_test.go` in `internal/worker`; `confirmation_test.go` in `internal/control/swapcheck` and `internal/control/planner`
+- **Tests:** `TestConfirmationOnVLLMKeepsAStaleSwapFromClients` in `test/engines`; `TestNewReleaseStartsEnginesOnlyWithoutAReferenceAndItsRollbackNone` in `test/worker`; `confirmation_test.go` in `internal/worker`; `confirmation_test.go` in `internal/control/swapcheck` and `internal/control/planner`
 - **Changelog:** No client gets a swapped engine's tokens until a fresh start has confirmed that version, and a mismatch then stops nothing that serves.
 - **Upgrade step:** Upgrade the control nodes and every worker; an older worker still serves unconfirmed swaps. `engine.serve_unconfirmed_swaps: true` keeps the earlier rollout times and their risk.
 - **Cost:** One swap and one engine start for each new release (184 s in the main job, by design), and none for a rollback to a confirmed version. A fleet of single-resident workers that cannot spare one for that time stalls until it can; a fleet of one worker restarts for each new release.

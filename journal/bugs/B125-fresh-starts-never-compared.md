@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestFreshStartsThatDifferAreAMismatch`, `TestOnlyParametersThatNoSecondWorkerHasAreOutliers`, `TestTwoWorkersThatDifferRestartInTurn` and the expected failure `TestOneOfTwoWorkersThatRepeatTheirDifferenceStops` in `internal/control/swapcheck`; `TestFreshStartThatDiffersFromTheReferenceDoesNotServe`, `TestTieBreakRestartsTheEngineOnce` and `TestServingEngineStopsOnceOtherWorkersAgreeOnOtherParameters` in `internal/worker`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues` in `internal/worker/engine/openai`; `TestFreshVLLMWithACorruptParameterNeverServes` and, with `-swap-suite`, `TestTieBreakOnVLLMReplacesACorruptStart` in `test/engines`
+- **Tests:** `TestFreshStartsThatDifferAreAMismatch`, `TestOnlyParametersThatNoSecondWorkerHasAreOutliers`, `TestTwoWorkersThatDifferRestartInTurn` and the expected failure `TestOneOfTwoWorkersThatRepeatTheirDifferenceStops` in `internal/control/swapcheck`; `TestFreshStartThatDiffersFromTheTableDoesNotServe` and `TestFreshStartWaitsForStreamsAndHappensOnce` in `internal/worker`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues` in `internal/worker/engine/openai`; `TestFreshVLLMWithACorruptParameterNeverServes` and, with `-swap-suite`, `TestTieBreakOnVLLMReplacesACorruptStart` in `test/engines`
 - **Changelog:** No engine starts on a stored version with two values of one tensor. An engine that may swap does not serve if its parameters differ from those that two other workers, or a confirmation, have loaded. If only two workers have loaded a version, and differently, they restart in turn.
 - **Upgrade step:** If this release's `model push` of the current or the previous version's directory warns of two values of one tensor, roll out a repaired one before you update the workers.
 - **Cost:** Each start of an engine that may swap takes a fingerprint: one request of 168 tokens, and one pass over the parameters. Each start also reads both copies of any repeated tensor. Each version adds a log entry. A sole machine that lays out its parameters differently needs an `environment` entry of its own. If the worker that confirms a release is faulty, every worker that has begun to swap starts an engine. If an engine's loads are not reproducible, the first two workers of each version can restart once more, in turn, whatever the load: on two workers at 55% utilization with 70 s starts, first tokens then took up to 18 s.

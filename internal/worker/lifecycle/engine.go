@@ -45,8 +45,10 @@ type Engine struct {
 	// Load is the start or the swap that has put Version in the engine. It is nil during either, and
 	// for an engine without a Scope.
 	Load *controlv1.EngineLoad
-	// profile is that of the version for which a reference was started.
+	// profile is that of the version for which the engine was started. For a serving engine it is zero until that version is prepared.
 	profile core.Digest
+	// wasCommitted means that the version has been the current or the previous one during the start, so that its start is known to end.
+	wasCommitted bool
 }
 
 // AcceptsStreams reports whether the caller offers the engine to requests.

@@ -25,6 +25,8 @@ type Goal struct {
 	// Planned has the keys of Versions that should serve, most urgent first. They fit in
 	// memory together. It is empty for a worker with the reference role.
 	Planned []core.Digest
+	// Retired has the versions of engines whose files are still complete, although Versions lacks them.
+	Retired []core.Digest
 }
 
 // Version is what the worker knows about the files of a version.
@@ -59,8 +61,18 @@ func (g Goal) maySwapLater(engine *Engine, digest core.Digest) bool {
 	if engine.State != StateStarting {
 		return g.canSwap(engine, digest) || isUnprepared && controlapi.GetSwapRefusal(g.Desired, engine.Scope, digest[:]) == ""
 	}
-	profile := g.Versions[engine.Version].Profile
-	return (isUnprepared || g.hasProfile(digest, profile[:])) && PermitsSwap(g.Desired, profile, digest)
+	_, isStaged := g.Versions[engine.Version]
+	return (isStaged || engine.wasCommitted && slices.Contains(g.Retired, engine.Version)) &&
+		(isUnprepared || g.hasProfile(digest, engine.profile[:])) && PermitsSwap(g.Desired, engine.profile, digest)
+}
+
+// describeStart copies to a starting engine what it must still know after later commits have retired its version.
+func (g Goal) describeStart(engine *Engine) {
+	if version, isStaged := g.Versions[engine.Version]; isStaged {
+		engine.profile = version.Profile
+		engine.wasCommitted = engine.wasCommitted ||
+			engine.Version == controlapi.GetDigest(g.Desired.GetCurrent()) || engine.Version == controlapi.GetDigest(g.Desired.GetPrevious())
+	}
 }
 
 // PermitsSwap reports whether desired lets the engines of profile swap to the version with digest, on any platform.

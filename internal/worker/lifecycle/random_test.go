@@ -92,6 +92,11 @@ func (s *simulation) changeGoal() {
 			s.goal.Planned, totalBytes = append(s.goal.Planned, digest), totalBytes+version.SizeBytes
 		}
 	}
+	for _, engine := range s.machine.ListEngines() {
+		if _, isStaged := s.goal.Versions[engine.Version]; !isStaged && s.draw(0.8) {
+			s.goal.Retired = append(s.goal.Retired, engine.Version)
+		}
+	}
 	s.changeTable()
 }
 

@@ -29,7 +29,9 @@ func (m *Machine) Reconcile(now time.Time, goal Goal) []Effect {
 	m.attempts = attempts
 
 	for _, engine := range m.engines {
-		if engine.IsLoaded() || engine.State == StateIdle {
+		if engine.State == StateStarting {
+			goal.describeStart(engine)
+		} else if engine.IsLoaded() || engine.State == StateIdle {
 			m.directLoadedEngine(now, goal, engine)
 		}
 	}
