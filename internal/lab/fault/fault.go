@@ -27,8 +27,10 @@ const (
 	SlowLink         Kind = "slow_link"
 	SlowMachine      Kind = "slow_machine"
 	SlowDisk         Kind = "slow_disk"
+	SlowWriteBack    Kind = "slow_write_back"
 	SlowEngine       Kind = "slow_engine"
 	FullDisk         Kind = "full_disk"
+	FullMemory       Kind = "full_memory"
 	SnapshotDisk     Kind = "snapshot_disk"
 	CorruptFiles     Kind = "corrupt_files"
 	CorruptWrites    Kind = "corrupt_writes"
@@ -99,8 +101,10 @@ var rulesByKind = map[Kind]kindRules{
 	SlowLink:         {optional: []string{"peers", "direction"}, requiredAny: []string{"bandwidth", "delay"}},
 	SlowMachine:      {requiredAny: []string{"bandwidth", "factor"}},
 	SlowDisk:         {roles: diskRoles, requiredAny: []string{"bandwidth", "delay"}},
+	SlowWriteBack:    {roles: storageRoles, requiredAny: []string{"bandwidth"}},
 	SlowEngine:       {roles: []core.Role{core.RoleWorker}, requiredAny: []string{"factor"}},
 	FullDisk:         {roles: diskRoles},
+	FullMemory:       {roles: storageRoles},
 	SnapshotDisk:     {isInstantaneous: true},
 	CorruptFiles:     {roles: storageRoles, requiredAny: []string{"version"}, isInstantaneous: true},
 	CorruptWrites:    {roles: storageRoles},
@@ -160,7 +164,7 @@ func (s Spec) ImpairsStaging() bool {
 	if s.Kind == Partition {
 		return len(s.Peers) == 0
 	}
-	return !slices.Contains([]Kind{SlowLink, SlowEngine, ClockStep, ClockDrift}, s.Kind)
+	return !slices.Contains([]Kind{SlowLink, SlowWriteBack, FullMemory, SlowEngine, ClockStep, ClockDrift}, s.Kind)
 }
 
 // Validate checks that the parameters suit the kind and are in range.

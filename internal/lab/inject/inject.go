@@ -38,6 +38,10 @@ func (s *State) AddFault(spec fault.Spec) {
 		s.ClockRateError = spec.Rate
 	case fault.SlowDisk:
 		s.Disk.BytesPerSecond, s.Disk.SyncDelay = int64(spec.Bandwidth), spec.Delay
+	case fault.SlowWriteBack:
+		s.Disk.WriteBackBytesPerSecond = int64(spec.Bandwidth)
+	case fault.FullMemory:
+		s.Disk.FullMemory = true
 	case fault.FullDisk:
 		s.Disk.Full = true
 	case fault.CorruptWrites:

@@ -27,6 +27,8 @@ type Recipe struct {
 	IsCheckpoint bool
 	// IsResharded shuffles the base model's tensors, and uses one more file.
 	IsResharded bool
+	// IsOneFile puts a new model's tensors into a single file.
+	IsOneFile bool
 }
 
 func (r Recipe) generateWeights(data []byte, random *rand.Rand) {

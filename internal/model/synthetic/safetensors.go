@@ -57,7 +57,11 @@ func (p *safetensorsPlanner) listShards() (shards []shard, err error) {
 		return nil, fmt.Errorf("size %d must be even, because a BF16 weight has 2 bytes", size)
 	}
 	if p.options.From == "" {
-		return distributeTensors(listTransformerTensors(size), int((size+shardSize-1)/shardSize)), nil
+		shardCount := int((size + shardSize - 1) / shardSize)
+		if p.options.Recipe.IsOneFile {
+			shardCount = 1
+		}
+		return distributeTensors(listTransformerTensors(size), shardCount), nil
 	}
 	if p.base, err = manifest.ScanDirectory(p.options.From); err != nil {
 		return nil, err
