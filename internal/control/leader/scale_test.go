@@ -103,6 +103,11 @@ func (f *scaledFleet) sampleFullReport(siteIndex int) {
 	f.sampleSite(siteIndex)
 	report, desired := f.reports[siteIndex], f.sites[siteIndex].holder.GetDesiredState()
 	report.UnmovableStreamCounts, report.TokenIntervalMicroseconds = nil, map[string]uint32{}
+	report.ReceivedBytes = map[string]int64{}
+	for _, s := range f.sites {
+		report.ReceivedBytes[string(s.name)] = 140e9
+	}
+	report.Traffic.ReceivedBytes = report.GetReceivedBytes()
 	for _, worker := range report.GetWorkers() {
 		name := worker.GetName()
 		hash := fmt.Sprintf("%.8x", sha256.Sum256([]byte(name)))
@@ -125,7 +130,7 @@ func (f *scaledFleet) getRouterReport(router *scaledRouter) *controlv1.SiteRepor
 	full := f.fullReports[router.siteIndex]
 	report := &controlv1.SiteReport{
 		Workers: full.GetWorkers()[router.hiddenCount:], ActiveStreams: full.GetActiveStreams(), Load: full.GetLoad(), Traffic: full.GetTraffic(),
-		TokenIntervalMicroseconds: full.GetTokenIntervalMicroseconds(),
+		TokenIntervalMicroseconds: full.GetTokenIntervalMicroseconds(), ReceivedBytes: full.GetReceivedBytes(),
 	}
 	if !router.hasClients {
 		report.Load = &controlv1.LoadReport{
