@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
+	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
@@ -26,25 +27,31 @@ func requireSwapSuite(t *testing.T) {
 	}
 }
 
-// newUnconfirmedSwapSettings returns the settings of a worker that starts no engine to confirm a release.
-func newUnconfirmedSwapSettings() yamlfile.Settings {
-	return yamlfile.Settings{}.With("engine.serve_unconfirmed_swaps", true)
+// referenceFleetSize is the number of workers from which one runs a reference engine.
+const referenceFleetSize = 10
+
+// getSmallSwappingServer leaves memory for referenceFleetSize engines, and CPU for the nodes while all of them start.
+func getSmallSwappingServer(t *testing.T, environment ...string) (enginetest.Server, enginetest.VLLMFaults) {
+	server, faults := enginetest.GetSwappingVLLMServer(t, environment...)
+	server.Command = slices.Concat([]string{"nice"}, server.Command, []string{"--max-model-len", "1024", "--num-gpu-blocks-override", "128"})
+	return server, faults
 }
 
-// startSwapFleet returns a fleet that neither confirms nor audits its swaps.
-func startSwapFleet(t *testing.T, server enginetest.Server, workerCounts ...int) *fleet {
-	return startCheckedFleet(t, fleetOptions{
-		server: server, sites: newSites(workerCounts...), workerSettings: newUnconfirmedSwapSettings(), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
-	})
-}
-
-// startCheckedFleet returns a fleet whose profile has its verdict.
-func startCheckedFleet(t *testing.T, options fleetOptions) *fleet {
-	lab := startFleet(t, options)
+// startSwapFleet returns once any reference engine can confirm a release.
+func startSwapFleet(t *testing.T, server enginetest.Server, sites []topology.Site) *fleet {
+	lab := startFleet(t, fleetOptions{server: server, sites: sites})
 	ctx, cancel := context.WithTimeout(t.Context(), labtest.Timeout)
 	defer cancel()
 	require.NoError(t, lab.Operator.WaitForReferences(ctx, lab.nodes))
 	return lab
+}
+
+// addVersion pushes the model of seed, and returns its name.
+func (l *exactLoad) addVersion(t *testing.T, lab *fleet, seed uint64) string {
+	name, files := fmt.Sprint("v", seed), l.server.GenerateModel(seed)
+	require.NoError(t, l.prepareVersion(t, name, files)())
+	lab.pushVersion(t, name, files)
+	return name
 }
 
 func (f *fleet) countSwaps(t *testing.T) int { return f.countWorkerLogLines(t, "engine swapped") }
@@ -88,79 +95,96 @@ func (f *fleet) startOtherVersion(t *testing.T, flags ...string) {
 	f.Run(t, append([]string{"rollout", "start", map[string]string{"v1": "v2", "v2": "v1"}[status.GetVersion()], "--force"}, flags...)...)
 }
 
-// The subtests share one fleet, because each start of vLLM takes 20 s of CPU.
-func TestSwapsOnVLLM(t *testing.T) {
-	const workerCount = 3
-	server, faults := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startSwapFleet(t, server, workerCount)
-	load.startLoops(t, lab, 3)
-
-	t.Run("the first release of a profile costs each worker a start and one worker a swap", func(t *testing.T) {
-		lab.waitUntilCurrent(t)
-		// The worker that checks starts with random weights, and first aborts any ordinary start that it has just begun.
-		require.LessOrEqual(t, lab.countEngineStarts(t), workerCount+1)
-		require.Equal(t, workerCount-1, lab.countWorkerLogLines(t, "engine started"))
-		require.Equal(t, 1, lab.countWorkerLogLines(t, "swap check started"))
-		require.Equal(t, 1, lab.countSwaps(t))
-		for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
-			t.Logf("%s was ready %v after its engine's start, with %d swaps", worker.Name,
-				lab.measureTimeUntilLoaded(t, worker.Name, "engine process started"), len(lab.listLogLines(t, worker.Name, "engine swapped")))
+// requireRestartAfterFault rolls out the other version, and returns once the engine that met fault has been replaced.
+func (l *exactLoad) requireRestartAfterFault(t *testing.T, lab *fleet, faults enginetest.VLLMFaults, fault string) {
+	lab.waitUntilCurrent(t)
+	startCounts := map[core.NodeName]int{}
+	for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
+		startCounts[worker.Name] = len(lab.listEngineStarts(t, worker.Name))
+	}
+	faults.Inject(t, fault)
+	lab.startOtherVersion(t, "--detach")
+	worker := findAffectedWorker(t, lab, faults)
+	if strings.HasPrefix(fault, "hang") {
+		lab.Run(t, "lab", "fault", "kill", string(worker))
+		lab.Run(t, "lab", "fault", "start", string(worker))
+	}
+	waitUntil(t, func() error {
+		if len(lab.listEngineStarts(t, worker)) == startCounts[worker] {
+			return fmt.Errorf("%s has not restarted its engine after %s", worker, fault)
 		}
+		return nil
 	})
-	t.Run("a rollout and its rollback start no engine", func(t *testing.T) {
-		lab.waitForStatus(t, "3 workers will swap weights")
+	lab.waitUntilRolledOut(t)
+	l.waitForLogprobs(t, lab, 2*len(startCounts))
+	require.Empty(t, lab.getSwapStatus(t).GetMismatch(), "one machine's fault bans no swap")
+}
+
+// The load compares every response with that of a fresh start. The subtests share one fleet, because each start of vLLM takes 20 s of CPU.
+func TestSwapsWithAReferenceOnVLLM(t *testing.T) {
+	const servingCount = referenceFleetSize - 1
+	server, faults := getSmallSwappingServer(t, "DERIVED_TENSOR=refreshed")
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(referenceFleetSize))
+	references := lab.getSwapStatus(t).GetReferenceWorkers()
+	require.Len(t, references, 1)
+	require.Equal(t, referenceFleetSize+1, lab.countEngineStarts(t))
+	load.startLoops(t, lab, 2)
+
+	t.Run("a release and its rollback start no engine", func(t *testing.T) {
+		lab.waitForStatus(t, fmt.Sprint(servingCount, " workers will swap weights"))
 		startCount, swapCount := lab.countEngineStarts(t), lab.countSwaps(t)
 		for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}} {
+			startTime := time.Now()
 			lab.Run(t, arguments...)
-			load.waitForLogprobs(t, lab, workerCount)
+			t.Logf("%v took %.1f s", arguments, time.Since(startTime).Seconds())
+			load.waitForLogprobs(t, lab, servingCount)
 		}
 		require.Equal(t, startCount, lab.countEngineStarts(t))
-		require.GreaterOrEqual(t, lab.countSwaps(t), swapCount+2*workerCount)
+		require.GreaterOrEqual(t, lab.countSwaps(t), swapCount+2*servingCount)
 	})
 	for fault, isInCI := range map[string]bool{
-		"fail-halfway": true, "skip-k_proj": false,
+		"fail-halfway": true, "permute-reload": true, "skip-k_proj": false,
 		"hang-before-reload": false, "hang-halfway": true, "hang-after-reload": false, "hang-reset": false, "hang-probe": false,
 	} {
 		t.Run(fault+" ends in a restart", func(t *testing.T) {
 			if !isInCI {
 				requireSwapSuite(t)
 			}
-			startCount := lab.countEngineStarts(t)
-			faults.Inject(t, fault)
-			lab.startOtherVersion(t, "--detach")
-			worker := findAffectedWorker(t, lab, faults)
-			if strings.HasPrefix(fault, "hang") {
-				lab.Run(t, "lab", "fault", "kill", worker)
-				lab.Run(t, "lab", "fault", "start", worker)
-			}
-			lab.waitForEngineStarts(t, startCount+1)
-			lab.waitUntilRolledOut(t)
-			load.waitForLogprobs(t, lab, workerCount)
+			load.requireRestartAfterFault(t, lab, faults, fault)
 		})
 	}
+	t.Run("a stale swap never serves", func(t *testing.T) {
+		version := load.addVersion(t, lab, 3)
+		faults.Inject(t, "stop-refreshing")
+		lab.Run(t, "rollout", "start", version)
+		load.waitForLogprobs(t, lab, 2*servingCount)
+		require.Contains(t, lab.getSwapStatus(t).GetMismatch(), "in its logprobs")
+	})
 }
 
-// With the default settings, a release's first swap is its confirmation, and a rollback swaps without one.
+func TestSwapSuiteCorruptReferenceIsOutvoted(t *testing.T) {
+	requireSwapSuite(t)
+	server, faults := getSmallSwappingServer(t)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(referenceFleetSize))
+	references := lab.getSwapStatus(t).GetReferenceWorkers()
+	load.startLoops(t, lab, 2)
+	faults.Inject(t, "corrupt-start")
+	lab.Run(t, "rollout", "start", "v2")
+	load.waitForLogprobs(t, lab, 2*referenceFleetSize)
+	require.Equal(t, references, []string{string(findAffectedWorker(t, lab, faults))})
+	require.Empty(t, lab.getSwapStatus(t).GetMismatch())
+	require.NotContains(t, lab.getSwapStatus(t).GetReferenceWorkers(), references[0])
+}
+
+// Without a reference, a release's first swap waits for a fresh start, and a rollback swaps without one.
 func TestFaultsOfConfirmedSwapsOnVLLMEndInARestart(t *testing.T) {
-	const workerCount = 2
 	server, faults := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(2))
 	load.startLoops(t, lab, 1)
 	for _, fault := range []string{"fail-halfway", "skip-k_proj", "hang-halfway"} {
-		lab.waitUntilCurrent(t)
-		startCount := lab.countEngineStarts(t)
-		faults.Inject(t, fault)
-		lab.startOtherVersion(t, "--detach")
-		if worker := findAffectedWorker(t, lab, faults); strings.HasPrefix(fault, "hang") {
-			lab.Run(t, "lab", "fault", "kill", worker)
-			lab.Run(t, "lab", "fault", "start", worker)
-		}
-		lab.waitUntilRolledOut(t)
-		lab.waitUntilCurrent(t)
-		require.Greater(t, lab.countEngineStarts(t), startCount, fault)
-		load.waitForLogprobs(t, lab, workerCount)
+		load.requireRestartAfterFault(t, lab, faults, fault)
 	}
-	require.EqualValues(t, workerCount, lab.getSwapStatus(t).GetSwapWorkerCount(), "no fault is a mismatch")
+	require.EqualValues(t, 2, lab.getSwapStatus(t).GetSwapWorkerCount())
 }
 
 func (f *fleet) waitUntilRolledOut(t *testing.T) {
@@ -173,40 +197,40 @@ func (f *fleet) waitUntilRolledOut(t *testing.T) {
 	})
 }
 
-func findAffectedWorker(t *testing.T, lab *fleet, faults enginetest.VLLMFaults) (name string) {
+func findAffectedWorker(t *testing.T, lab *fleet, faults enginetest.VLLMFaults) (name core.NodeName) {
 	var directory string
 	waitUntil(t, func() (err error) {
 		directory, err = faults.ReadAffectedDirectory()
 		return err
 	})
 	for _, worker := range lab.File.NodesWithRole(core.RoleWorker) {
-		if strings.HasPrefix(directory, worker.DataDir) {
-			name = string(worker.Name)
+		if strings.HasPrefix(directory, worker.DataDir+"/") {
+			name = worker.Name
 		}
 	}
 	require.NotEmpty(t, name, directory)
 	return name
 }
 
+// The load compares every response with that of a fresh start.
 func TestStaleDerivedTensorOnVLLMForbidsSwaps(t *testing.T) {
 	for kind, expected := range map[string]string{"closure": "its logprobs", "attribute": "a tensor that the engine derives"} {
 		t.Run(kind, func(t *testing.T) {
-			t.Parallel()
-			if kind == "attribute" {
+			if kind == "closure" {
 				requireSwapSuite(t)
 			}
 			server, _ := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR="+kind)
-			lab := startSwapFleet(t, server, 2)
-			lab.waitForStatus(t, "differed from a fresh start in "+expected)
+			load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(2))
+			load.startLoops(t, lab, 1)
+			lab.Run(t, "rollout", "start", "v2")
+			load.waitForLogprobs(t, lab, 4)
+			require.Contains(t, lab.getSwapStatus(t).GetMismatch(), "differed from a fresh start in "+expected)
 			require.Zero(t, lab.getSwapStatus(t).GetSwapWorkerCount())
-			if *runsSwapSuite {
-				load, swapCount := newExactLoad(t, server), lab.countSwaps(t)
-				load.startLoops(t, lab, 1)
-				load.waitForLogprobs(t, lab, 2)
-				lab.Run(t, "rollout", "start", "v2")
-				load.waitForLogprobs(t, lab, 2)
-				require.Equal(t, swapCount, lab.countSwaps(t))
-			}
+
+			swapCount := lab.countSwaps(t)
+			lab.Run(t, "rollout", "undo")
+			load.waitForLogprobs(t, lab, 4)
+			require.Equal(t, swapCount, lab.countSwaps(t))
 		})
 	}
 }
@@ -215,32 +239,28 @@ func TestStaleDerivedTensorOnVLLMForbidsSwaps(t *testing.T) {
 func TestConfirmationOnVLLMKeepsAStaleSwapFromClients(t *testing.T) {
 	const workerCount = 2
 	server, faults := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR=refreshed")
-	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
-	files := server.GenerateModel(3)
-	require.NoError(t, load.prepareVersion(t, "v3", files)())
-	lab.pushVersion(t, "v3", files)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(workerCount))
+	version := load.addVersion(t, lab, 3)
 	load.startLoops(t, lab, 1)
 
 	startCount := lab.countEngineStarts(t)
 	for _, arguments := range [][]string{{"rollout", "start", "v2"}, {"rollout", "undo"}} {
 		lab.Run(t, arguments...)
 		load.waitForLogprobs(t, lab, workerCount)
-		lab.waitUntilCurrent(t)
 		require.Equal(t, startCount+1, lab.countEngineStarts(t), arguments)
 	}
 
 	faults.Inject(t, "stop-refreshing")
-	lab.Run(t, "rollout", "start", "v3")
+	lab.Run(t, "rollout", "start", version)
 	load.waitForLogprobs(t, lab, workerCount)
 	lab.waitForStatus(t, "differed from a fresh start in its logprobs")
-	require.Zero(t, lab.countWorkerLogLines(t, "engine stopped"))
 }
 
 // The load compares every response with that of a bare engine.
 func TestFreshVLLMWithACorruptParameterNeverServes(t *testing.T) {
 	const workerCount = 2
 	server, faults := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(workerCount))
 	load.startLoops(t, lab, 1)
 
 	// The second engine has no logprobs, because they are NaN.
@@ -254,37 +274,38 @@ func TestFreshVLLMWithACorruptParameterNeverServes(t *testing.T) {
 		load.waitForLogprobs(t, lab, workerCount)
 		failures := lab.listLogLines(t, worker, "engine failed")
 		require.Len(t, failures, index+1, fault)
-		require.Contains(t, string(failures[index]), "parameters differ", fault)
+		require.Contains(t, string(failures[index]), "in its parameters", fault)
 	}
 
 	// The next start is that of the confirmation.
 	faults.Inject(t, "corrupt-start")
 	lab.Run(t, "rollout", "start", "v2")
 	load.waitForLogprobs(t, lab, workerCount)
-	require.Equal(t, 1, lab.countWorkerLogLines(t, "the engine's parameters differ from those of its swap, so it starts again"))
+	findAffectedWorker(t, lab, faults)
 	require.Empty(t, lab.getSwapStatus(t).GetMismatch())
 }
 
-// The stale tensor makes the first check mismatch, so v2 has no reference.
+// The stale tensor bans swaps, so only the two workers' starts vote on v3.
 func TestTieBreakOnVLLMReplacesACorruptStart(t *testing.T) {
 	requireSwapSuite(t)
 	const workerCount = 2
 	server, faults := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR=closure")
-	load, lab := newExactLoad(t, server), startCheckedFleet(t, fleetOptions{server: server, sites: newSites(workerCount)})
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(workerCount))
+	lab.Run(t, "rollout", "start", "v2")
 	lab.waitForStatus(t, "differed from a fresh start")
+	version := load.addVersion(t, lab, 3)
 	lab.waitUntilCurrent(t)
 
-	startCount := lab.countEngineStarts(t)
 	faults.Inject(t, "corrupt-start")
-	lab.Run(t, "rollout", "start", "v2")
-	worker := core.NodeName(findAffectedWorker(t, lab, faults))
+	lab.Run(t, "rollout", "start", version)
+	worker := findAffectedWorker(t, lab, faults)
 	waitUntil(t, func() error {
-		if len(lab.listLogLines(t, worker, "the engine's parameters differ from those of the only other worker, so it starts again")) == 0 {
+		if starts := lab.listEngineStarts(t, worker); starts[len(starts)-1].Digest != starts[len(starts)-2].Digest {
 			return fmt.Errorf("%s has not restarted its corrupt engine", worker)
 		}
 		return nil
 	})
-	lab.waitForEngineStarts(t, startCount+workerCount+1)
+	lab.waitUntilCurrent(t)
 	load.startLoops(t, lab, 2*workerCount)
 	load.waitForLogprobs(t, lab, 8*workerCount)
 }

@@ -32,7 +32,7 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 	requireSwapSuite(t)
 	t.Parallel()
 	server, _ := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoad(t, server), startSwapFleet(t, server, 3)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(3))
 	load.startLoops(t, lab, 1)
 	model, edits := enginetest.TransformersModel{}, map[string][2]string{}
 	for index, release := range []struct {
@@ -71,12 +71,12 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 	}
 }
 
-// TestSwapsOnVLLM kills a worker at the later steps, which run inside the engine.
+// TestSwapsWithAReferenceOnVLLM kills a worker at the later steps, which run inside the engine.
 func TestSwapSuiteWorkerKilledBeforeTheReload(t *testing.T) {
 	requireSwapSuite(t)
 	t.Parallel()
 	server, _ := enginetest.GetSwappingVLLMServer(t, "STEP_SECONDS=0.02")
-	load, lab := newExactLoad(t, server), startSwapFleet(t, server, 1)
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, newSites(1))
 	worker := lab.File.NodesWithRole(core.RoleWorker)[0]
 	restartWorker := func() {
 		startCount := lab.countEngineStarts(t)
@@ -86,7 +86,7 @@ func TestSwapSuiteWorkerKilledBeforeTheReload(t *testing.T) {
 	}
 
 	lab.Run(t, "rollout", "start", "v2", "--stage-only")
-	lab.waitForStatus(t, "For v2, 1 worker will swap weights")
+	lab.waitForStatus(t, "1 worker will swap weights")
 	restartWorker()
 	lab.waitUntilCurrent(t)
 	require.NoError(t, load.checkResponse(t.Context(), lab.clients[0]))
@@ -138,8 +138,11 @@ func TestSwapSuite200SwapsEqualFreshStarts(t *testing.T) {
 	// A drain migrates only streams that would outlast it, which short ones do not on idle cores.
 	const tokenCount = 250
 	server, _ := enginetest.GetSwappingVLLMServer(t)
-	load, lab := newExactLoadWithLength(t, server, tokenCount), startSwapFleet(t, server, workerCount)
+	load, lab := newExactLoadWithLength(t, server, tokenCount), startSwapFleet(t, server, newSites(workerCount))
 	load.startLoops(t, lab, 6)
+	// A fresh start confirms v2.
+	lab.startOtherVersion(t)
+	lab.waitUntilCurrent(t)
 	startCount := lab.countEngineStarts(t)
 	for index := 1; index <= rolloutCount; index++ {
 		lab.startOtherVersion(t)
@@ -166,26 +169,25 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 	server.GenerateModel = func(seed uint64) enginetest.Files {
 		return enginetest.TransformersModel{Seed: seed, HiddenSize: 2048, LayerCount: 12}.Generate()
 	}
-	lab := startFleet(t, fleetOptions{
-		server: server, sites: newSites(1), workerSettings: newUnconfirmedSwapSettings().With("host_memory_limit", "8GB"),
-		controlSettings: yamlfile.Settings{}.With("swap_audit_delay", "1h"),
-	})
-	lab.waitForStatus(t, "1 worker will swap weights.")
+	lab := startFleet(t, fleetOptions{server: server, sites: newSites(1), workerSettings: yamlfile.Settings{}.With("host_memory_limit", "8GB")})
 	// The outage of a restart is that of the return to v1, so the other profile can be small.
 	lab.pushVersion(t, "other", enginetest.TransformersModel{Seed: 3}.Generate())
-	var swaps, restarts []time.Duration
-	for range 3 {
-		for index, version := range []string{"v2", "v1", "other", "v1"} {
-			lab.Run(t, "rollout", "start", version, "--force", "--urgent")
-			lab.waitUntilCurrent(t)
-			if outage := lab.measureTimeUntilLoaded(t, worker, "version drained"); index < 2 {
-				swaps = append(swaps, outage)
-			} else if version == "v1" {
-				restarts = append(restarts, outage)
-			}
-		}
+	measureOutage := func(version string) time.Duration {
+		lab.Run(t, "rollout", "start", version, "--force", "--urgent")
+		lab.waitUntilCurrent(t)
+		return lab.measureTimeUntilLoaded(t, worker, "version drained")
 	}
-	require.Equal(t, len(swaps)+1, lab.countSwaps(t))
+	measureOutage("v2") // A fresh start confirms it.
+	var swaps, restarts []time.Duration
+	startCount := lab.countEngineStarts(t)
+	for range 3 {
+		swaps = append(swaps, measureOutage("v1"), measureOutage("v2"))
+	}
+	require.Equal(t, startCount, lab.countEngineStarts(t))
+	for range 3 {
+		measureOutage("other")
+		restarts = append(restarts, measureOutage("v1"))
+	}
 	t.Logf("out of service for swaps %v, and for restarts %v; the shortest restart is %.1f times the longest swap", swaps, restarts, slices.Min(restarts).Seconds()/slices.Max(swaps).Seconds())
 }
 
@@ -229,28 +231,24 @@ func (f *fleet) waitForOpenStreams(t *testing.T, minimumCount int) (streamCount 
 }
 
 // A step takes 50 ms, as a large model's does. Otherwise any number of streams would saturate the CPU.
-func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
+func TestSwapSuitePeakRolloutStartsNoEngine(t *testing.T) {
 	requireSwapSuite(t)
 	const (
-		workersPerSite, slotsPerWorker      = 3, 16
-		peakUtilization, offPeakUtilization = 0.65, 0.3
+		workersPerSite, slotsPerWorker = referenceFleetSize / 2, 10
+		peakUtilization                = 0.65
 		// A request has no slot while it is in transit between its client and its worker.
 		inTransitRequestCount = 2
-		auditDelay            = 30 * time.Second
 		// 3 in 16 streams are canceled, on average halfway.
 		meanStreamDuration = exactTokenCount * 50 * time.Millisecond * 29 / 32
 	)
-	server, _ := enginetest.GetSwappingVLLMServer(t, "STEP_SECONDS=0.05")
+	server, _ := getSmallSwappingServer(t, "STEP_SECONDS=0.05")
 	server.Command = append(server.Command, "--max-num-seqs", fmt.Sprint(slotsPerWorker))
 	sites := newSites(workersPerSite, workersPerSite)
 	for index := range sites {
 		sites[index].SlotCount = slotsPerWorker
 	}
-	load := newExactLoad(t, server)
-	lab := startFleet(t, fleetOptions{
-		server: server, sites: sites, workerSettings: newUnconfirmedSwapSettings(), controlSettings: yamlfile.Settings{}.With("swap_audit_delay", auditDelay.String()),
-	})
-	lab.waitForStatus(t, "6 workers will swap weights.")
+	load, lab := newExactLoad(t, server), startSwapFleet(t, server, sites)
+	// The utilization counts the slots of the reference too.
 	slotCount, startCount := len(sites)*workersPerSite*slotsPerWorker, lab.countEngineStarts(t)
 	saturationRate := float64(slotCount) / meanStreamDuration.Seconds()
 	peakStreamCount := int(math.Ceil(peakUtilization * float64(slotCount)))
@@ -262,15 +260,8 @@ func TestSwapSuitePeakRolloutRestartsOnlyToCheck(t *testing.T) {
 		lab.Run(t, arguments...)
 		t.Logf("%v took %.1f s, from %d of %d slots in use", arguments, time.Since(startTime).Seconds(), streamCount, slotCount)
 	}
-	// Five workers cannot carry the peak, so the audit must wait for its end.
-	time.Sleep(auditDelay)
 	load.waitForLogprobs(t, lab, 200)
+	stopLoad()
 	require.Equal(t, startCount, lab.countEngineStarts(t))
-	stopLoad()
-	stopLoad = load.startArrivals(t, lab, offPeakUtilization*saturationRate, 0)
-	lab.waitForEngineStarts(t, startCount+1)
-	lab.waitForStatus(t, "6 workers will swap weights.")
-	stopLoad()
-	require.Equal(t, startCount+1, lab.countEngineStarts(t), "only the audit restarts an engine")
 	t.Log(load.describeResults())
 }

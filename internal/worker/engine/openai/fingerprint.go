@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 
@@ -39,9 +40,18 @@ func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, e
 		return nil, cmp.Or(logprobsError, err)
 	}
 	return &controlv1.Fingerprint{
-		ParameterDigest: combineDigests(replies, getParameters), DerivedDigest: combineDigests(replies, func(reply rankReply) string { return reply.Derived }),
-		Logprobs: logprobs, DecodeLogprobCount: fingerprintDecodeCount,
+		ParameterDigest: combineDigests(replies, func(reply rankReply) string { return reply.Parameters }),
+		DerivedDigest:   combineDigests(replies, func(reply rankReply) string { return reply.Derived }),
+		Logprobs:        logprobs, DecodeLogprobCount: fingerprintDecodeCount,
 	}, logprobsError
+}
+
+func combineDigests(replies []rankReply, getDigest func(rankReply) string) []byte {
+	hash := sha256.New()
+	for _, reply := range replies {
+		hash.Write([]byte(getDigest(reply)))
+	}
+	return hash.Sum(nil)
 }
 
 // computeLogprobs forces every token, so that a rounding error changes only its own logprob.

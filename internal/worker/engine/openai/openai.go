@@ -86,11 +86,7 @@ func (e *Engine) computeProfile(weights *store.Version) (Config, profile.Profile
 // Load starts a server on the staged directory, and hashes the files again
 // once the server has read them.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
-	return e.loadInstance(ctx, weights, startOptions{})
-}
-
-func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, options startOptions) (engine.Swappable, error) {
-	server, files, err := e.startVerifiedServer(ctx, weights, options)
+	server, files, err := e.startVerifiedServer(ctx, weights, false)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +102,7 @@ func (e *Engine) loadInstance(ctx context.Context, weights *store.Version, optio
 }
 
 // startVerifiedServer returns a ready server, which has read only verified files.
-func (e *Engine) startVerifiedServer(ctx context.Context, weights *store.Version, options startOptions) (*server, *store.Snapshot, error) {
+func (e *Engine) startVerifiedServer(ctx context.Context, weights *store.Version, isReference bool) (*server, *store.Snapshot, error) {
 	// A version that is still being staged must not hold the gate.
 	if _, err := weights.PrepareLoad(ctx); err != nil {
 		return nil, nil, err
@@ -121,7 +117,7 @@ func (e *Engine) startVerifiedServer(ctx context.Context, weights *store.Version
 	if err != nil {
 		return nil, nil, fmt.Errorf("check the staged files: %w", err)
 	}
-	server, err := e.startServer(weights, options)
+	server, err := e.startServer(weights, isReference)
 	if err != nil {
 		return nil, nil, err
 	}

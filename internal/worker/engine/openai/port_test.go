@@ -48,7 +48,7 @@ func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
 }
 
 func TestServerThatBindsThePortFirstIsRejected(t *testing.T) {
-	server, err := newTestEngine(t, mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"), startOptions{})
+	server, err := newTestEngine(t, mockserver.GetCommand("--load-delay=1h")...).startServer(stageMockModel(t, "a"), false)
 	require.NoError(t, err)
 	defer server.Close()
 	startOtherServer(t, server.endpoint.(portEndpoint).port)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
-	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 // reference is a vLLM that the plugin has started with random weights. No client's request reaches it.
@@ -17,7 +16,7 @@ type reference struct {
 
 // StartReference implements engine.Engine.
 func (e *Engine) StartReference(ctx context.Context, template *store.Version) (engine.Reference, error) {
-	server, _, err := e.startVerifiedServer(ctx, template, startOptions{isRandom: true, environment: []string{vllmplugin.ReferenceVariable}})
+	server, _, err := e.startVerifiedServer(ctx, template, true)
 	if err != nil {
 		return nil, err
 	}
@@ -28,8 +27,7 @@ func (e *Engine) StartReference(ctx context.Context, template *store.Version) (e
 }
 
 func (r *reference) LoadVersion(ctx context.Context, weights *store.Version) error {
-	_, err := r.loadInPlace(ctx, weights, "gulmora_rebuild")
-	return err
+	return r.loadInPlace(ctx, weights, "gulmora_rebuild")
 }
 
 func (r *reference) Failed() <-chan error { return r.failed }

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 // server is one process tree, and the connections to it.
@@ -33,15 +34,8 @@ type server struct {
 	closeOnce sync.Once
 }
 
-// startOptions are the differences from the start of a serving engine.
-type startOptions struct {
-	// isRandom means that arguments or environment replace the weights with random ones.
-	isRandom               bool
-	arguments, environment []string
-}
-
 // startServer must be called between gate.beginStart and gate.endStart.
-func (e *Engine) startServer(weights *store.Version, options startOptions) (_ *server, err error) {
+func (e *Engine) startServer(weights *store.Version, isReference bool) (_ *server, err error) {
 	config, computed, err := e.computeProfile(weights)
 	if err != nil {
 		return nil, err
@@ -64,18 +58,21 @@ func (e *Engine) startServer(weights *store.Version, options startOptions) (_ *s
 	}
 	s.client = client{baseURL: "http://" + s.endpoint.getHost(), model: modelEntry{Name: modelName}, healthPath: config.HealthPath, idleTimeout: config.IdleTimeout}
 	linkName := digest.Short()
-	if options.isRandom {
-		linkName = "random-" + computed.Digest().Short()
+	if isReference {
+		linkName = "reference-" + computed.Digest().Short()
 	}
 	if s.link, s.linkError = e.links.createLink(linkName, weights.Directory()); s.linkError == nil {
 		s.cleanups = append(s.cleanups, func() { e.links.removeLink(s.link) })
 	}
 	replacer := strings.NewReplacer(directoryPlaceholder, cmp.Or(s.link, weights.Directory()), addressPlaceholder, address, modelPlaceholder, modelName)
-	environment := append(buildEnvironment(expandTemplates(config.Environment, replacer), privateDirectory), options.environment...)
+	environment := buildEnvironment(expandTemplates(config.Environment, replacer), privateDirectory)
 	if config.canSwap() {
 		environment = append(environment, "VLLM_SERVER_DEV_MODE=1") // It adds /collective_rpc.
 	}
-	s.process, err = startProcess(e.gate, append(expandTemplates(config.Command, replacer), options.arguments...), environment, s.logger.With("digest", digest))
+	if isReference {
+		environment = append(environment, vllmplugin.ReferenceVariable)
+	}
+	s.process, err = startProcess(e.gate, expandTemplates(config.Command, replacer), environment, s.logger.With("digest", digest))
 	return s, err
 }
 

@@ -3,7 +3,6 @@ package openai
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +19,6 @@ import (
 )
 
 const (
-	loadFormatFlag       = "--load-format"
 	maxResetAttemptCount = 100
 	resetRetryDelay      = 20 * time.Millisecond
 )
@@ -96,16 +94,6 @@ func (s *server) callExtension(ctx context.Context, method string) ([]rankReply,
 	return decoded.Results, nil
 }
 
-func combineDigests(replies []rankReply, getDigest func(rankReply) string) []byte {
-	hash := sha256.New()
-	for _, reply := range replies {
-		hash.Write([]byte(getDigest(reply)))
-	}
-	return hash.Sum(nil)
-}
-
-func getParameters(reply rankReply) string { return reply.Parameters }
-
 // GetPlatform implements engine.Swappable.
 func (s *server) GetPlatform(ctx context.Context) (string, error) {
 	if s.linkError != nil {
@@ -122,23 +110,23 @@ func (s *server) GetPlatform(ctx context.Context) (string, error) {
 }
 
 // loadInPlace points the link at weights, and makes every rank read them with method.
-func (s *server) loadInPlace(ctx context.Context, weights *store.Version, method string) ([]rankReply, error) {
+func (s *server) loadInPlace(ctx context.Context, weights *store.Version, method string) error {
 	var directory unix.Stat_t
 	if err := errors.Join(replaceLink(s.link, weights.Directory()), unix.Stat(weights.Directory(), &directory)); err != nil {
-		return nil, err
+		return err
 	}
 	replies, err := s.callExtension(ctx, method)
 	for rank, reply := range replies {
 		if err := reply.checkLoad(directory.Ino); err != nil {
-			return nil, fmt.Errorf("the load on rank %d %w", rank, err)
+			return fmt.Errorf("the load on rank %d %w", rank, err)
 		}
 	}
-	return replies, err
+	return err
 }
 
 // Swap implements engine.Process.
 func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.Snapshot) (engine.Swappable, error) {
-	if _, err := s.loadInPlace(ctx, weights, "gulmora_swap"); err != nil {
+	if err := s.loadInPlace(ctx, weights, "gulmora_swap"); err != nil {
 		return nil, err
 	}
 	if err := s.invalidatePrefixCache(ctx); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -179,16 +180,24 @@ func TestSwapOnVLLMWithTwoRanks(t *testing.T) {
 			return err
 		})
 	}
-	other, err := newEngine().Load(t.Context(), server.GenerateModel(3).StageComplete(t, versions))
+	rebuilt, err := newEngine().StartReference(t.Context(), f.versions[0])
 	require.NoError(t, errors.Join(err, starts.Wait()))
-	process := other.(*instance).server
-	t.Cleanup(process.Close)
-	f.loaded = other.(engine.Swappable)
+	t.Cleanup(rebuilt.Close)
 	for index, started := range fresh {
 		f.expected[index] = describeAnswers(t, started)
-		started.Close()
 	}
+	process := fresh[1].(*instance).server
+	t.Cleanup(process.Close)
+	f.loaded = fresh[1].(engine.Swappable)
 
+	t.Run("a reference equals each fresh start", func(t *testing.T) {
+		for index, started := range fresh {
+			require.NoError(t, rebuilt.LoadVersion(t.Context(), f.versions[index]))
+			require.Empty(t, controlapi.DescribeFingerprintDifference(takeFingerprint(t, started.(engine.Swappable)), takeFingerprint(t, rebuilt)))
+		}
+	})
+	fresh[0].Close()
+	rebuilt.Close()
 	t.Run("only the worker's user reaches the control endpoints", func(t *testing.T) {
 		directory, err := os.Stat(filepath.Dir(string(process.endpoint.(socketEndpoint))))
 		require.NoError(t, err)

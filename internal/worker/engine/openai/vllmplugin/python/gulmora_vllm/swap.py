@@ -69,7 +69,6 @@ class SwapExtension:
         zero_kv_cache(self.model_runner)
         parameters = dict(model.named_parameters())
         return describe_load(self, nonce) | {
-            "parameters": fingerprint.compute_parameter_digest(model),
             "unwritten": [name for name, parameter in parameters.items() if can_hold_nan(parameter) and has_nan(parameter.data)],
             "moved": [name for name, parameter in parameters.items() if parameter.data_ptr() != addresses.get(name)]}
 
