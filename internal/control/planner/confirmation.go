@@ -81,7 +81,7 @@ func (a allocator) needsConfirmation(stallReason StallReason) bool {
 	return !a.IsRollback || stallReason != StallNone || a.sumSlots(func(worker *Worker) bool { return worker.isReady(Incoming) && !matchUnconfirmed(worker) }) == 0
 }
 
-// assignConfirmingWorkers gives Incoming up to confirmerCount workers of each unconfirmed scope. Only the first may reduce the margin of Outgoing.
+// assignConfirmingWorkers gives Incoming up to two workers of each unconfirmed scope. Only the first may reduce the margin of Outgoing.
 func (a allocator) assignConfirmingWorkers() {
 	var scopes []string
 	for _, worker := range a.listWorkers(matchUnconfirmed) {
@@ -90,15 +90,17 @@ func (a allocator) assignConfirmingWorkers() {
 	slices.Sort(scopes)
 	for _, scope := range slices.Compact(scopes) {
 		isMember := func(worker *Worker) bool { return worker.UnconfirmedScope == scope }
-		countConfirming := func() int {
-			return len(a.listWorkers(func(worker *Worker) bool { return isMember(worker) && worker.IsConfirming() }))
-		}
-		if countConfirming() == 0 {
+		isConfirming := func(worker *Worker) bool { return isMember(worker) && worker.IsConfirming() }
+		if a.sumSlots(isConfirming) == 0 {
 			a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, a.getConfirmationKeptSlots(), isMember)
 		}
-		if countConfirming() < confirmerCount {
-			keptSlots := max(a.getKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams))
-			a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, keptSlots, isMember)
+		if confirming := a.listWorkers(isConfirming); len(confirming) == 1 {
+			// During the transfer, the second waits for a copy in another site, so that the loss of a site does not cost a whole start.
+			mayShareSite := !a.IsBlocked || len(a.Sites) == 1
+			a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, max(a.getKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams)),
+				func(worker *Worker) bool {
+					return isMember(worker) && (mayShareSite || worker.SiteIndex != confirming[0].SiteIndex)
+				})
 		}
 	}
 }

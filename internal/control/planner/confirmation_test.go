@@ -46,6 +46,10 @@ func TestConfirmationBeginsAtTheFirstCopies(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int{4, 34}, f.listAssigned())
+	for index := range f.Workers[30:35] {
+		f.Workers[30+index].States[Incoming], f.Workers[30+index].UnconfirmedScope = StateIncomplete, ""
+	}
+	require.Equal(t, []int{4}, f.listAssigned(), "the second must be in another site")
 }
 
 func TestFirstRoundSwapsWhileAReferenceEngineLoads(t *testing.T) {
