@@ -33,6 +33,10 @@ matrix:
       timeline: [{name: fault, fault: {kind: slow_engine, factor: 5}}]
     - name: full-disk
       timeline: [{name: fault, fault: {kind: full_disk}}]
+    - name: slow-write-back
+      timeline: [{name: fault, fault: {kind: slow_write_back, bandwidth: 1MB/s}}]
+    - name: full-memory
+      timeline: [{name: fault, fault: {kind: full_memory}}]
     - name: failing-sync
       timeline: [{name: fault, fault: {kind: failing_sync}}]
     - name: corrupt-writes
