@@ -114,9 +114,9 @@ func (c *collector) collectGarbage(now time.Time) error {
 			continue
 		}
 		if c.pushes.isRemoved(digest, state) {
-			err = errors.Join(err, c.store.Remove(digest))
+			err = errors.Join(err, c.removeUnlessInUse(digest))
 		} else if !slices.Contains(unreadable, digest) && c.trackIdleTime(digest, previous[digest], now) > c.idleTimeout {
-			err = errors.Join(err, c.store.Remove(digest))
+			err = errors.Join(err, c.removeUnlessInUse(digest))
 		}
 	}
 	c.pushes.dropEntries(func(digest core.Digest, position pushPosition) bool {
@@ -125,6 +125,14 @@ func (c *collector) collectGarbage(now time.Time) error {
 		return err == nil && c.state.Load() == state && !mayBeOrphan && !registered[digest] && !slices.Contains(digests, digest)
 	})
 	return errors.Join(err, c.pushes.flush())
+}
+
+// removeUnlessInUse leaves the base of a version that is still being written to a later collection.
+func (c *collector) removeUnlessInUse(digest core.Digest) error {
+	if err := c.store.Remove(digest); !errors.Is(err, store.ErrInUse) {
+		return err
+	}
+	return nil
 }
 
 // trackIdleTime returns for how long a version has lacked blocks with no change.

@@ -31,7 +31,7 @@ func (c *Coder) StoreBlock(target *store.Version, index int, base *store.Version
 			// A peer may request the block as soon as it is written.
 			c.cache.addBlock(newCacheKey(target, getDigest(base), index), coded)
 			c.decodedBytes.Add(float64(len(data)))
-			return target.WriteHashedBlock(index, block)
+			return c.store.WriteDecodedBlock(target, index, block, base, coded)
 		}
 	}
 	if base != nil {

@@ -25,10 +25,10 @@ type Status struct {
 	PendingBlockCount int
 	// CorruptBlockCount counts the verified blocks that were later found corrupt.
 	CorruptBlockCount int
-	// Complete means that every block is verified, and is fsynced or in a memory copy that an
-	// engine can load. It becomes false again when a block is found corrupt.
+	// Complete means that every block is verified, and is fsynced, in its file or the coded log,
+	// or is in a memory copy that an engine can load. It becomes false again when a block is found corrupt.
 	Complete bool
-	// Durable means that every block is verified and fsynced.
+	// Durable means that every block is verified and fsynced in its file.
 	Durable bool
 	// MemoryBytes is the size of the memory copy, or 0 without one.
 	MemoryBytes int64
@@ -150,9 +150,9 @@ func (t *blockTable) WaitDurable(ctx context.Context) error {
 	return t.waitUntil(ctx, t.isDurableLocked)
 }
 
-// getUnwrittenBytesLocked returns the size of the blocks that the disk's files lack.
+// getUnwrittenBytesLocked returns the size of the blocks that are neither in the disk's files nor deferred.
 func (t *blockTable) getUnwrittenBytesLocked() int64 {
-	return t.getMissingBytesLocked() + t.memory.unwrittenBytes
+	return t.getMissingBytesLocked() + t.memory.unwrittenBytes - t.memory.deferredBytes
 }
 
 func (t *blockTable) getMissingBytesLocked() int64 { return t.manifest.TotalBytes() - t.verifiedBytes }
@@ -163,13 +163,13 @@ func (t *blockTable) isReadableLocked() bool {
 
 func (t *blockTable) isCompleteLocked() bool {
 	if t.memory.phase == memoryAbsent || t.memory.isWriteBuffer {
-		return t.isDurableLocked()
+		return t.isDurableLocked() || t.memory.isRecoverable && !t.closed
 	}
 	return t.memory.isLoadable() && t.getMissingBytesLocked() == 0 && !t.closed
 }
 
 func (t *blockTable) isDurableLocked() bool {
-	return t.getUnwrittenBytesLocked() == 0 && t.durability.isSynced() && !t.closed
+	return t.getMissingBytesLocked() == 0 && t.memory.unwrittenBytes == 0 && t.durability.isSynced() && !t.closed
 }
 
 func (t *blockTable) isPending(index int) bool {
@@ -221,13 +221,13 @@ func (t *blockTable) waitUntil(ctx context.Context, condition func() bool) error
 }
 
 // updateState runs change under mutex. It wakes the waiters only when the
-// version has all blocks or is closed, not for every block of a transfer.
+// version has all blocks, has abandoned its memory copy or is closed, not for every block of a transfer.
 func (t *blockTable) updateState(change func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	change()
 	t.generation++
-	if t.changed != nil && (t.closed || t.isReadableLocked()) {
+	if t.changed != nil && (t.closed || t.isReadableLocked() || t.memory.phase == memoryAbandoned) {
 		close(t.changed)
 		t.changed = nil
 	}
@@ -299,7 +299,7 @@ func (t *blockTable) markMissingLocked(index int) (hasChanged bool) {
 		t.abandonMemoryLocked()
 		t.memory.workReady.Notify()
 	}
-	t.presumedIntact = false
+	t.presumedIntact, t.memory.isRecoverable = false, false
 	t.lossCount++
 	return true
 }

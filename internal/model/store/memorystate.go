@@ -32,12 +32,22 @@ type memoryState struct {
 	// unwritten is the subset of blocks that the disk's files lack.
 	unwritten      bitset.BitSet
 	unwrittenBytes int64
+	// deferred is the subset of unwritten that is in the coded log. Its write-back waits until the log counts as a copy.
+	deferred      bitset.BitSet
+	deferredBytes int64
+	// hasCountedLog means that the coded log may have been reported as a durable copy. isRecoverable means that it is one now.
+	hasCountedLog, isRecoverable bool
 	// workReady wakes the write-back loop.
 	workReady wakeup.Signal
 }
 
 // isLoadable reports whether an engine gets the memory copy.
 func (m *memoryState) isLoadable() bool { return m.phase == memoryActive && !m.isWriteBuffer }
+
+func (m *memoryState) resumeDeferredBlocks() {
+	m.deferred.ClearAll()
+	m.deferredBytes = 0
+}
 
 // PinDirectory keeps the files of Directory in place until unpin is called. An engine's load needs that.
 func (t *blockTable) PinDirectory() (unpin func()) {
@@ -92,17 +102,23 @@ func (t *blockTable) abandonMemoryLocked() (hasChanged bool) {
 		return false
 	}
 	t.memory.phase = memoryAbandoned
+	t.memory.resumeDeferredBlocks()
 	t.durability.syncRequests.Notify()
 	t.memory.workReady.Notify()
 	return true
 }
 
 // markInMemory makes a block verified, unless the copy has ceased to accept blocks.
-func (t *blockTable) markInMemory(index int) (isAccepted bool) {
+func (t *blockTable) markInMemory(index int, isLogged bool) (isAccepted bool) {
 	t.updateMemory(func() {
 		if isAccepted = t.memory.phase == memoryActive; isAccepted && t.addVerifiedLocked(index) {
 			t.memory.blocks.Set(uint(index))
 			t.setUnwrittenLocked(index, true)
+			if isLogged {
+				t.memory.deferred.Set(uint(index))
+				t.memory.deferredBytes += int64(t.manifest.BlockLength(index))
+				t.durability.addBlock(index, t.getUnwrittenBytesLocked())
+			}
 		}
 	})
 	return isAccepted
@@ -140,6 +156,8 @@ func (t *blockTable) repeatWriteBackLocked(index int) (isInMemory bool) {
 	if !t.memory.blocks.Test(uint(index)) {
 		return false
 	}
+	// The log may have this block, but it need not.
+	t.memory.isRecoverable = t.memory.isRecoverable && t.memory.unwritten.Test(uint(index))
 	t.setUnwrittenLocked(index, true)
 	t.memory.workReady.Notify()
 	return true

@@ -2,6 +2,7 @@
 //
 //	DATA_DIR/versions/DIGEST/manifest
 //	DATA_DIR/versions/DIGEST/files/...
+//	DATA_DIR/versions/DIGEST/coded-BASE_DIGEST
 //	DATA_DIR/versions/DIGEST/memory -> /dev/shm/...
 //
 // Blocks are verified and then written in place into the files that an engine
@@ -97,6 +98,9 @@ type Store struct {
 	// scratch is nil, or the open file that may grow to scratchBytes.
 	scratch      disk.File
 	scratchBytes int64
+
+	// baseMutex makes the creation of a coded log atomic with respect to the removal of its base.
+	baseMutex sync.Mutex
 
 	mutex    sync.RWMutex
 	versions map[core.Digest]*Version
@@ -297,17 +301,18 @@ func (s *Store) allocateVersion(ctx context.Context, version *Version, hasFiles 
 }
 
 // Remove deletes a version, if it exists. The methods of its Version then
-// return ErrClosed.
+// return ErrClosed. The error matches ErrInUse if it cannot be deleted yet.
 func (s *Store) Remove(digest core.Digest) error {
 	s.changeMutex.Lock()
 	defer s.changeMutex.Unlock()
 	if s.closed {
 		return ErrClosed
 	}
-	if version, found := s.Lookup(digest); found {
-		s.mutex.Lock()
-		delete(s.versions, digest)
-		s.mutex.Unlock()
+	version, found := s.Lookup(digest)
+	if err := s.forgetVersion(digest); err != nil {
+		return fmt.Errorf("remove version %s: %w", digest.Short(), err)
+	}
+	if found {
 		s.closeVersion(version)
 		s.options.Logger.Info("removing stored version", "digest", digest)
 	}

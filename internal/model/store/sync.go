@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -10,7 +11,10 @@ import (
 const syncRetryDelay = time.Second
 
 // syncLoop performs the fsyncs that a version's durability requests.
-type syncLoop struct{ *blockWriter }
+type syncLoop struct {
+	*blockWriter
+	codedLog *codedLog
+}
 
 func (l syncLoop) run(ctx context.Context) {
 	var retry <-chan time.Time
@@ -44,8 +48,11 @@ func (l syncLoop) syncDirtyFiles(lost *bitset.BitSet) error {
 	if includesLayout {
 		paths = l.files.listAllPaths()
 	}
-	if err := l.files.syncPaths(paths); err != nil {
+	if err := errors.Join(l.files.syncPaths(paths), l.codedLog.sync()); err != nil {
 		err = l.faults.recordWriteError(err)
+		if l.table.memory.isWriteBuffer {
+			l.faults.abandonMemory(err) // The coded log may have lost records.
+		}
 		l.table.updateState(func() {
 			for index := range blocks.EachSet() {
 				if !l.table.repeatWriteBackLocked(int(index)) {

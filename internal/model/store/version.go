@@ -19,6 +19,7 @@ type Version struct {
 	files    *fileSet
 	// memoryCopy is nil if the version never had one.
 	memoryCopy *memoryCopy
+	codedLog   *codedLog
 	*blockTable
 	faults *faultRecorder
 	layout *fileLayout
@@ -39,7 +40,7 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	faults := &faultRecorder{manifest: m, table: table, counters: s.counters, logger: logger}
 	layout := &fileLayout{files: files, table: table, faults: faults, logger: logger}
 	return &Version{
-		manifest: m, files: files, blockTable: table, faults: faults, layout: layout,
+		manifest: m, files: files, codedLog: openCodedLog(files), blockTable: table, faults: faults, layout: layout,
 		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults},
 		blockWriter: &blockWriter{manifest: m, files: files, table: table, faults: faults, layout: layout},
 		scanner:     &blockScanner{manifest: m, budget: s.scans},
@@ -64,11 +65,14 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 	v.setPending(func(index int) bool { return hasFiles || plan.hasSource(index) })
 	ctx, cancel := context.WithCancel(context.Background())
 	v.cancel = cancel
-	syncs := syncLoop{v.blockWriter}
+	syncs := syncLoop{v.blockWriter, v.codedLog}
 	resolver := pendingResolver{blockWriter: v.blockWriter, scanner: v.scanner, reservation: v.reservation, plan: plan}
+	v.blockTable.memory.hasCountedLog = v.codedLog.base.Load() != nil
+	v.background.Go(func() { v.removeLogWhenUnused(ctx) })
 	v.background.Go(func() { syncs.run(ctx) })
 	if hasFiles {
 		v.background.Go(func() {
+			v.replayLog(ctx)
 			resolver.rehashFiles(ctx)
 			v.reservation.reserveSpace(ctx, plan)
 		})
@@ -86,6 +90,7 @@ func (v *Version) close() {
 	v.cancel()
 	v.layout.close()
 	v.background.Wait()
+	v.codedLog.close()
 	v.files.close()
 }
 

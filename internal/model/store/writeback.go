@@ -15,6 +15,8 @@ const (
 	// in different files, because the kernel serializes the writes of one file.
 	writeBackLaneCount = 4
 	writeBackRunBytes  = 16 << 20
+	// writeBufferTimeout without a block frees the buffer of an interrupted push.
+	writeBufferTimeout = time.Minute
 	// maxWriteBackDirtyBytes keeps each fsync short. A long one would delay the others on the disk, and a removal.
 	maxWriteBackDirtyBytes = 2 * maxSyncBytes
 )
@@ -28,6 +30,7 @@ type writeBackLoop struct {
 
 func (l writeBackLoop) run(ctx context.Context) {
 	for ctx.Err() == nil {
+		l.table.countLogIfDurable()
 		runs, delay := l.table.selectWriteBack()
 		switch {
 		case delay > 0:
@@ -38,11 +41,21 @@ func (l writeBackLoop) run(ctx context.Context) {
 			l.memory.close()
 			return
 		default:
-			select {
-			case <-ctx.Done():
-			case <-l.table.memory.workReady:
-			}
+			l.waitForWork(ctx)
 		}
+	}
+}
+
+func (l writeBackLoop) waitForWork(ctx context.Context) {
+	var timeout <-chan time.Time
+	if l.table.memory.isWriteBuffer {
+		timeout = time.After(writeBufferTimeout)
+	}
+	select {
+	case <-ctx.Done():
+	case <-l.table.memory.workReady:
+	case <-timeout:
+		l.table.ReleaseMemory()
 	}
 }
 
@@ -50,13 +63,13 @@ func (l writeBackLoop) run(ctx context.Context) {
 func (t *blockTable) selectWriteBack() (runs [][]int, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.memory.unwrittenBytes == 0 || t.durability.dirtyBytes >= maxWriteBackDirtyBytes {
+	if t.memory.unwrittenBytes == t.memory.deferredBytes || t.durability.dirtyBytes >= maxWriteBackDirtyBytes {
 		return nil, 0
 	}
 	if delay := time.Until(t.durability.retryTime); delay > 0 {
 		return nil, delay
 	}
-	remaining := t.memory.unwritten.Clone()
+	remaining := t.memory.unwritten.Difference(&t.memory.deferred)
 	for lane := range writeBackLaneCount {
 		index, found := remaining.NextSet(uint(lane * t.manifest.BlockCount() / writeBackLaneCount))
 		if !found {

@@ -1,0 +1,196 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/bufferpool"
+	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/model/codec"
+	"github.com/gulmora/gulmora/internal/model/manifest"
+)
+
+const (
+	// codedLogPrefix and the digest of the base are the log's name in a version's directory.
+	codedLogPrefix = "coded-"
+	// A record is the block's index and the coded length, as big-endian uint32 values, and then the coded block.
+	// It needs no checksum, because the decoded block is verified.
+	recordHeaderBytes = 8
+	// minLoggedRatio is the least ratio of a block's length to its coded length at which logging it first pays.
+	minLoggedRatio = 2
+)
+
+// ErrInUse means that a version is the base of another one that is not yet written whole.
+var ErrInUse = errors.New("version is in use")
+
+// codedLog holds a version's blocks as they were coded against one base. With that base it is a durable copy
+// that the disk can write several times sooner than the files. It is deleted once the files are durable.
+type codedLog struct {
+	files *fileSet
+	// base is nil unless the log exists.
+	base atomic.Pointer[core.Digest]
+	// file is nil unless this process has created the log, and has not closed it.
+	file atomic.Pointer[disk.File]
+
+	// turn has an element during each append and close, and guards the fields below.
+	turn chan struct{}
+	size int64
+	// isEnded means that the log accepts no more records.
+	isEnded bool
+}
+
+// openCodedLog finds the log that an earlier process has left.
+func openCodedLog(files *fileSet) *codedLog {
+	log := &codedLog{files: files, turn: make(chan struct{}, 1)}
+	entries, _ := files.fs.ReadDir(files.directory) // A new version has no directory.
+	for _, entry := range entries {
+		if name, found := strings.CutPrefix(entry.Name(), codedLogPrefix); found {
+			if base, err := core.ParseDigest(name); err == nil {
+				log.base.Store(&base)
+				log.isEnded = true
+			}
+		}
+	}
+	return log
+}
+
+func (l *codedLog) getPath(base core.Digest) string {
+	return filepath.Join(l.files.directory, codedLogPrefix+base.String())
+}
+
+func (l *codedLog) hasBase(digest core.Digest) bool {
+	base := l.base.Load()
+	return base != nil && *base == digest
+}
+
+// appendBlock reports false for another base than the log's. The first call creates the log, if selectBase sets its base.
+// Records are appended one at a time, and none follows an error, because a replay ends at the first invalid one.
+func (l *codedLog) appendBlock(index int, base core.Digest, coded []byte, selectBase func()) (isLogged bool, err error) {
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	if !l.isEnded && l.base.Load() == nil {
+		selectBase()
+		if l.isEnded = !l.hasBase(base); !l.isEnded {
+			file, err := l.files.fs.OpenFile(l.getPath(base), os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+			if err != nil {
+				l.isEnded = true
+				return false, err
+			}
+			l.file.Store(&file)
+		}
+	}
+	if l.isEnded || !l.hasBase(base) {
+		return false, nil
+	}
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(index)), uint32(len(coded)))
+	for _, data := range [][]byte{header, coded} {
+		if _, err := (*l.file.Load()).WriteAt(data, l.size); err != nil {
+			l.isEnded = true
+			return false, err
+		}
+		l.size += int64(len(data))
+	}
+	return true, nil
+}
+
+// sync makes the records and the log's name durable.
+func (l *codedLog) sync() error {
+	file := l.file.Load()
+	if file == nil {
+		return nil
+	}
+	if err := (*file).Sync(); err != nil && !errors.Is(err, os.ErrClosed) {
+		return err
+	}
+	return disk.SyncPath(l.files.fs, l.files.directory)
+}
+
+func (l *codedLog) close() {
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	l.isEnded = true
+	if file := l.file.Swap(nil); file != nil {
+		_ = (*file).Close() // Durability depends on the result of fsync.
+	}
+}
+
+func (l *codedLog) remove() {
+	l.close()
+	if base := l.base.Swap(nil); base != nil {
+		_ = l.files.fs.RemoveAll(l.getPath(*base)) // The next start deletes a log that remains.
+	}
+}
+
+// replay decodes the log's blocks and passes them to write, which verifies them. A torn or corrupt record is no error.
+func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, write func(index int, data []byte) error) error {
+	m := l.files.manifest
+	base := &fileSet{fs: l.files.fs, directory: filepath.Join(filepath.Dir(l.files.directory), baseDigest.String()), handles: l.files.handles}
+	var err error
+	if base.manifest, err = readManifest(base.fs, base.directory, baseDigest); err != nil {
+		return fmt.Errorf("base %s: %w", baseDigest.Short(), err)
+	}
+	defer base.close()
+	return disk.UseFile(l.files.fs, l.getPath(baseDigest), os.O_RDONLY, func(file disk.File) error {
+		var buffers bufferpool.Pool
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(getReadConcurrency(m.BlockSize()))
+		reader := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
+		for ctx.Err() == nil {
+			index, coded, err := readRecord(reader, m)
+			if err != nil {
+				if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+					err = nil
+				}
+				return errors.Join(err, group.Wait())
+			}
+			group.Go(func() error {
+				return buffers.UseBuffer(m.BlockLength(index), func(data []byte) error {
+					if codec.DecodeBlock(data, coded, uncheckedReader{base}) != nil {
+						return nil //nolint:nilerr // The block stays missing, and a peer supplies it.
+					}
+					if err := write(index, data); !errors.Is(err, ErrCorrupt) {
+						return err
+					}
+					return nil
+				})
+			})
+		}
+		return errors.Join(group.Wait(), ctx.Err())
+	})
+}
+
+// readRecord returns io.EOF for an invalid header.
+func readRecord(reader io.Reader, m *manifest.Manifest) (index int, coded []byte, err error) {
+	var header [recordHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return 0, nil, err
+	}
+	index, length := int(binary.BigEndian.Uint32(header[:])), int(binary.BigEndian.Uint32(header[4:]))
+	if index >= m.BlockCount() || length == 0 || length > m.BlockSize() {
+		return 0, nil, io.EOF
+	}
+	coded = make([]byte, length)
+	_, err = io.ReadFull(reader, coded)
+	return index, coded, err
+}
+
+// uncheckedReader is the manifest.ModelReader of files whose rehash may not have begun.
+type uncheckedReader struct{ files *fileSet }
+
+func (r uncheckedReader) Files() []manifest.File { return r.files.manifest.Files() }
+
+func (r uncheckedReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
+	return buffer[:extent.Length], r.files.readExtent(extent, buffer)
+}
