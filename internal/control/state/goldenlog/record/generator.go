@@ -93,6 +93,8 @@ func (g *generator) newEntry() (*controlv1.Entry, error) {
 	switch choice := g.random.IntN(100); {
 	case choice < 2:
 		text = g.formatCommand(g.formatBoundaryOperation())
+	case g.GetClusterVersion() >= core.ClusterVersion5 && (choice < 5 || choice < 15 && g.IsRecovering()):
+		text = g.formatCommand(g.formatVersion5Operation())
 	case choice < 22:
 		text = g.formatCommand(g.formatRegistryOperation())
 	case choice < 40:
@@ -146,6 +148,9 @@ func (g *generator) formatNextDecision() string {
 		if g.release.ClusterVersion >= core.ClusterVersion3 {
 			commit.DeferredCohorts = pick(g, nil, []byte{1}, []byte{7}, []byte{255, 1})
 		}
+		if g.GetClusterVersion() >= core.ClusterVersion5 {
+			commit.UntriedSites = pick(g, nil, nil, []string{"b"})
+		}
 		return "commit {" + prototext.Format(commit) + "}"
 	}
 	return g.formatRenewals()
@@ -156,6 +161,10 @@ func (g *generator) formatFinishRecovery() string {
 	if g.GetClusterVersion() >= core.ClusterVersion4 && g.isChosen(80) {
 		finish.Serving = g.GetRecovery().GetEpochRecord().GetServing()
 		finish.Assignments = map[string]string{pick(g, workerNames...): pick(g, versionNames...)}
+	}
+	if g.GetClusterVersion() >= core.ClusterVersion5 && g.isChosen(50) {
+		finish.DepartedWorkers = []string{pick(g, workerNames...)}
+		finish.NameBindings = controlapi.ListNameBindings(&controlv1.Registry{Versions: []*controlv1.Version{{Name: "v4", Digest: make([]byte, sha256.Size)}}})
 	}
 	return "finish_recovery {" + prototext.Format(finish) + "}"
 }
@@ -221,7 +230,22 @@ func (g *generator) formatUnrelatedDecision() string {
 		choices = append(choices, "update_swaps {"+g.pickFields(60, `check {worker: "a-worker"}`,
 			fmt.Sprintf(`verdict {scope {platform: "%d"} result: %d}`, g.random.IntN(3), 1+g.random.IntN(3)))+"}")
 	}
+	if g.GetClusterVersion() >= core.ClusterVersion5 {
+		choices = append(choices, fmt.Sprintf("require_canary {rollout_id: %d}", g.GetIncomingRollout().GetId()))
+	}
 	return pick(g, choices...)
+}
+
+// formatVersion5Operation returns a command that a leader refuses below cluster version 5.
+func (g *generator) formatVersion5Operation() string {
+	worker := pick(g, workerNames...)
+	restore := fmt.Sprintf(`add_nodes {are_recorded: true registry_rank: %d source {log_index: %[1]d} members {%s %s} %s}`, g.random.IntN(10), g.formatWorker(worker),
+		g.pickFields(40, `key_sha256: "other"`, "ephemeral: true", "drained: true"), g.pickFields(30, fmt.Sprintf("dropped_nodes: %q", pick(g, workerNames...))))
+	if g.IsRecovering() && g.isChosen(70) {
+		return restore
+	}
+	return pick(g, restore, fmt.Sprintf("remove_nodes {names: %q unregistered_names: %[1]q}", worker),
+		fmt.Sprintf("remove_version {digest: %s}", formatDigest(pick(g, versionNames...))))
 }
 
 func (g *generator) formatCommand(operation string) string {
@@ -303,6 +327,9 @@ func (g *generator) formatRegistration(worker string) string {
 		member, fields = member+g.pickFields(40, "ephemeral: true"), fields+g.pickFields(30, "leave: true")
 		if existing != nil {
 			fields += g.pickFields(40, "replaced {"+prototext.Format(existing)+"}")
+		}
+		if existing != nil && g.GetClusterVersion() >= core.ClusterVersion5 {
+			fields += g.pickFields(30, "keeps_machine: true")
 		}
 	}
 	return "register_node {member {" + member + "}" + fields + "}"
