@@ -123,7 +123,7 @@ func (g group) listBaselineLatencies(getColumn latencyColumn) latencies {
 // getPercentile returns 0 if there is no observation.
 func (l latencies) getPercentile(percent int) uint32 { return getCell(l, len(l)*percent/100) }
 
-// getCell returns the zero value beyond the end of column, which a router of an earlier release may omit.
+// getCell returns the zero value beyond the end of column, which a router may omit.
 func getCell[Cell any](column []Cell, index int) (cell Cell) {
 	if index < len(column) {
 		return column[index]

@@ -48,6 +48,9 @@ func GetStatusMember(node *controlv1.NodeStatus) core.Member {
 // roles is empty, sorted by name.
 func ListMembers(registry *controlv1.Registry, roles ...core.Role) []core.Member {
 	var members []core.Member
+	if len(roles) == 0 || slices.Contains(roles, core.RoleWorker) {
+		members = slices.Grow(members, len(registry.GetMembers())) // Most members are workers.
+	}
 	for _, member := range registry.GetMembers() {
 		if len(roles) == 0 || slices.Contains(roles, core.Role(member.GetRole())) {
 			members = append(members, DecodeMember(member))

@@ -74,11 +74,7 @@ func (f *measuredFleet) applyRouterReports(firstIndex int, reports []*controlv1.
 			site.StreamCounts[role] += countVersionStreams(report.GetLoad(), version)
 		}
 		for index := range workers {
-			streamCount := float64(report.GetUnmovableStreamCounts()[f.workerNames[firstIndex+index]])
-			if report.GetLoad().GetQueueTimeout() == nil {
-				streamCount = workers[index].Slots // A router of cluster version 3 does not count them.
-			}
-			workers[index].UnmovableStreamCount += streamCount
+			workers[index].UnmovableStreamCount += float64(report.GetUnmovableStreamCounts()[f.workerNames[firstIndex+index]])
 		}
 	}
 	// Routers avoid busy engines, so a backlog below one prompt for each engine is mostly in service.

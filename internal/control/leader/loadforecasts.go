@@ -18,7 +18,7 @@ type loadForecast struct {
 	incoming time.Duration
 	// sameProfile applies to a version with the profile of the loaded one.
 	sameProfile time.Duration
-	// otherVersion is the forecast for another version or, from a worker of cluster version 3, a measured reload, which includes a drain.
+	// otherVersion is the forecast for another version.
 	otherVersion time.Duration
 	// swap is the forecast for the incoming version or, without one, for the next release. It is nil unless that is a swap.
 	swap *controlv1.LoadForecast
@@ -27,10 +27,9 @@ type loadForecast struct {
 }
 
 func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount]*controlv1.WorkerVersion) loadForecast {
-	var forecast, reload time.Duration
+	var forecast time.Duration
 	for _, version := range versions {
 		forecast = cmp.Or(forecast, version.GetLoadForecast().GetDuration().AsDuration())
-		reload = cmp.Or(reload, version.GetReloadDuration().AsDuration())
 	}
 	next := cmp.Or(versions[planner.Incoming].GetLoadForecast(), versions[planner.Outgoing].GetLoadForecast())
 	swap := cmp.Or(versions[planner.Incoming].GetLoadForecast(), report.GetNextLoad())
@@ -40,7 +39,7 @@ func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount
 	return loadForecast{
 		incoming:     versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
 		sameProfile:  report.GetNextLoad().GetDuration().AsDuration(),
-		otherVersion: cmp.Or(forecast, reload),
+		otherVersion: forecast,
 		swap:         swap,
 		next:         cmp.Or(next, report.GetNextLoad()),
 	}

@@ -35,7 +35,7 @@ func TestCopyCountIncludesVersionsThatAreOnlyOnDisk(t *testing.T) {
 	for _, version := range f.getStatus().GetVersions() {
 		copyCounts[version.GetName()] = version.GetVerifiedWorkerCount()
 	}
-	require.Equal(t, map[string]int64{"v1": siteCount * workersPerSite, "v2": 0, "v3": workersPerSite}, copyCounts)
+	require.Equal(t, map[string]int64{"v1": workersPerSite, "v2": 0, "v3": workersPerSite}, copyCounts, "the other sites have v1 only in memory")
 }
 
 func TestCommittedRolloutNamesUnresponsiveSites(t *testing.T) {

@@ -2,11 +2,6 @@
 import { createElement, createHeader, createRow, updateContent, updateFigures } from "./dom.js";
 import { formatFraction, formatTime, unknown } from "./format.js";
 
-// A leader below cluster version 4 reports no shares, and only that every client will get its epoch.
-function listShares({ version_shares: shares, epoch, version, phase }) {
-  return shares.length > 0 || phase !== "active" ? shares : [{ epoch, version, client_id_share: 1, includes_anonymous: true }];
-}
-
 const hasAllClients = (share) => share.client_id_share === 1 && share.includes_anonymous;
 const getFraction = (share) => (hasAllClients(share) ? 1 : (share.traffic_share ?? share.client_id_share));
 
@@ -26,7 +21,7 @@ function renderShares(status) {
       createElement("b", {}, formatFraction(getFraction(share))),
       createElement("small", {}, `${describeClients(share)}; epoch ${share.epoch}`),
     );
-  updateContent("shares", ...listShares(status).map(createItem));
+  updateContent("shares", ...status.version_shares.map(createItem));
 }
 
 // isServed means that some clients get the rollout's epoch.
@@ -67,7 +62,7 @@ export function renderRelease(status) {
 }
 
 export function renderHistory({ status, history, omitted_rollout_count: omittedCount }) {
-  const shares = new Map(listShares(status).map((share) => [share.epoch, share]));
+  const shares = new Map(status.version_shares.map((share) => [share.epoch, share]));
   const rows = history.rollouts.toReversed().map((rollout) => {
     const share = shares.get(rollout.epoch);
     return {

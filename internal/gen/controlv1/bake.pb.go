@@ -243,9 +243,9 @@ type SampleTable struct {
 	// An engine has completed an answer for the bucket.
 	Answered []bool `protobuf:"varint,7,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	// The outcomes of each bucket's recent requests. It has one element for SERVED, and one for each other outcome
-	// that has occurred. A router of cluster version 4 omits it, so that only `outcomes` is known.
+	// that has occurred.
 	OutcomeShares []*OutcomeShares `protobuf:"bytes,8,rep,name=outcome_shares,json=outcomeShares,proto3" json:"outcome_shares,omitempty"`
-	// The latency of an unstreamed response, divided by its tokens. A router of cluster version 4 omits it.
+	// The latency of an unstreamed response, divided by its tokens.
 	ResponseTokenMilliseconds []uint32 `protobuf:"varint,9,rep,packed,name=response_token_milliseconds,json=responseTokenMilliseconds,proto3" json:"response_token_milliseconds,omitempty"`
 	// The same latency, divided by the prompt's uncached tokens.
 	PromptTokenMicroseconds []uint32 `protobuf:"varint,10,rep,packed,name=prompt_token_microseconds,json=promptTokenMicroseconds,proto3" json:"prompt_token_microseconds,omitempty"`

@@ -127,7 +127,7 @@ type DesiredState struct {
 	SiteBandwidthLimit int64 `protobuf:"varint,8,opt,name=site_bandwidth_limit,json=siteBandwidthLimit,proto3" json:"site_bandwidth_limit,omitempty"`
 	// Names of the versions that workers of the receiver's site must have in memory, by worker name.
 	Assignments map[string]string `protobuf:"bytes,16,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// A worker of any site has an assignment. It is derived for each receiver, and false from a leader of cluster version 4.
+	// A worker of any site has an assignment. It is derived for each receiver.
 	FleetHasAssignments bool `protobuf:"varint,170,opt,name=fleet_has_assignments,json=fleetHasAssignments,proto3" json:"fleet_has_assignments,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
@@ -143,8 +143,8 @@ type DesiredState struct {
 	// progress. They are derived for each receiver, whose epoch record keeps them.
 	UnfinishedRollout *Rollout `protobuf:"bytes,71,opt,name=unfinished_rollout,json=unfinishedRollout,proto3" json:"unfinished_rollout,omitempty"`
 	StagingRollback   *Rollout `protobuf:"bytes,72,opt,name=staging_rollback,json=stagingRollback,proto3" json:"staging_rollback,omitempty"`
-	// A client ID selects the cohort on every API key. Otherwise it does only on keys that require one, as on
-	// routers of cluster version 3. The value changes while all cohorts have one epoch, or with `client_id_fence_index`.
+	// Only routers of cluster version 5 read these two. For them, a client ID selects the cohort on every API key, and otherwise
+	// only on keys that require one. The value changes while all cohorts have one epoch, or with `client_id_fence_index`.
 	ClientIdsOnAnyKey bool `protobuf:"varint,60,opt,name=client_ids_on_any_key,json=clientIdsOnAnyKey,proto3" json:"client_ids_on_any_key,omitempty"`
 	// The entry that set `client_ids_on_any_key` between waves, until every router that holds a lease has seen it.
 	// Otherwise 0. Meanwhile a request waits if the earlier rule would admit it at another epoch.

@@ -113,7 +113,7 @@ type WorkerReport struct {
 	LostBans []*SwapBan `protobuf:"bytes,114,rep,name=lost_bans,json=lostBans,proto3" json:"lost_bans,omitempty"`
 	// The versions that are complete on the worker's disk, also those that `versions` lacks. Sorted.
 	StoredDigests [][]byte `protobuf:"bytes,13,rep,name=stored_digests,json=storedDigests,proto3" json:"stored_digests,omitempty"`
-	// The slots that the worker runs with. A worker of cluster version 4 omits it.
+	// The slots that the worker runs with.
 	SlotCount     int64 `protobuf:"varint,100,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,9 +268,6 @@ type WorkerVersion struct {
 	WireBytes int64 `protobuf:"varint,14,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	// A node in another site that cannot use BBR, and whose connections to this worker lose packets.
 	LossLimitedSource string `protobuf:"bytes,15,opt,name=loss_limited_source,json=lossLimitedSource,proto3" json:"loss_limited_source,omitempty"`
-	// The latest time from being both verified and planned until READY, the drain of another version included.
-	// Only workers of cluster version 3 send it, in place of load_forecast.
-	ReloadDuration *durationpb.Duration `protobuf:"bytes,12,opt,name=reload_duration,json=reloadDuration,proto3" json:"reload_duration,omitempty"`
 	// The version is loaded, and is unloaded once its streams have ended.
 	Draining bool `protobuf:"varint,13,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Present while the version is verified and not READY.
@@ -363,13 +360,6 @@ func (x *WorkerVersion) GetLossLimitedSource() string {
 		return x.LossLimitedSource
 	}
 	return ""
-}
-
-func (x *WorkerVersion) GetReloadDuration() *durationpb.Duration {
-	if x != nil {
-		return x.ReloadDuration
-	}
-	return nil
 }
 
 func (x *WorkerVersion) GetDraining() bool {
@@ -828,11 +818,11 @@ type LoadReport struct {
 	Versions            []*VersionLoad `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
 	// The requests that have no slot yet.
 	QueuedCount uint32 `protobuf:"varint,70,opt,name=queued_count,json=queuedCount,proto3" json:"queued_count,omitempty"`
-	// How long a request may wait for a slot during a rollout. A router of cluster version 3 omits it.
+	// How long a request may wait for a slot during a rollout.
 	QueueTimeout *durationpb.Duration `protobuf:"bytes,71,opt,name=queue_timeout,json=queueTimeout,proto3" json:"queue_timeout,omitempty"`
-	// The recent requests a second, indexed by cohort, without trailing zeros. A router of cluster version 4 omits it.
+	// The recent requests a second, indexed by cohort, without trailing zeros.
 	CohortRequestRates []float32 `protobuf:"fixed32,140,rep,packed,name=cohort_request_rates,json=cohortRequestRates,proto3" json:"cohort_request_rates,omitempty"`
-	// The part of `cohort_stream_counts` that has no slot. A router of cluster version 4 omits it.
+	// The part of `cohort_stream_counts` that has no slot.
 	CohortWaitingCounts []uint32 `protobuf:"varint,160,rep,packed,name=cohort_waiting_counts,json=cohortWaitingCounts,proto3" json:"cohort_waiting_counts,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1097,7 +1087,7 @@ func (x *Binary) GetClusterVersion() uint32 {
 	return 0
 }
 
-// Process identifies a running worker, and what it was started with. One of cluster version 3 sends none.
+// Process identifies a running worker, and what it was started with.
 type Process struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1181,7 +1171,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\tlost_bans\x18r \x03(\v2\x1b.gulmora.control.v1.SwapBanR\blostBans\x12%\n" +
 	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18d \x01(\x03R\tslotCountJ\x04\bo\x10p\"\xaa\x04\n" +
+	"slot_count\x18d \x01(\x03R\tslotCountJ\x04\bo\x10p\"\xec\x03\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -1190,14 +1180,13 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x12unavailable_chunks\x18\x05 \x03(\x03R\x11unavailableChunks\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x0e \x01(\x03R\twireBytes\x12.\n" +
-	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12B\n" +
-	"\x0freload_duration\x18\f \x01(\v2\x19.google.protobuf.DurationR\x0ereloadDuration\x12\x1a\n" +
+	"\x13loss_limited_source\x18\x0f \x01(\tR\x11lossLimitedSource\x12\x1a\n" +
 	"\bdraining\x18\r \x01(\bR\bdraining\x12E\n" +
 	"\rload_forecast\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\floadForecast\x12\x17\n" +
 	"\aload_id\x18p \x01(\x04R\x06loadId\x12\"\n" +
 	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\x12 \n" +
 	"\vis_checking\x18\xa0\x01 \x01(\bR\n" +
-	"isCheckingJ\x04\bo\x10pJ\x06\b\xa1\x01\x10\xa2\x01\"\xf0\b\n" +
+	"isCheckingJ\x04\b\f\x10\rJ\x04\bo\x10pJ\x06\b\xa1\x01\x10\xa2\x01\"\xf0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
@@ -1312,9 +1301,9 @@ var file_gulmora_control_v1_report_proto_goTypes = []any{
 	(*EngineLoad)(nil),          // 17: gulmora.control.v1.EngineLoad
 	(*ReferenceReport)(nil),     // 18: gulmora.control.v1.ReferenceReport
 	(*SwapBan)(nil),             // 19: gulmora.control.v1.SwapBan
-	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
-	(*EpochSamples)(nil),        // 21: gulmora.control.v1.EpochSamples
-	(*TrafficReport)(nil),       // 22: gulmora.control.v1.TrafficReport
+	(*EpochSamples)(nil),        // 20: gulmora.control.v1.EpochSamples
+	(*TrafficReport)(nil),       // 21: gulmora.control.v1.TrafficReport
+	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
 }
 var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.WorkerReport.versions:type_name -> gulmora.control.v1.WorkerVersion
@@ -1326,25 +1315,24 @@ var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	18, // 6: gulmora.control.v1.WorkerReport.reference:type_name -> gulmora.control.v1.ReferenceReport
 	19, // 7: gulmora.control.v1.WorkerReport.lost_bans:type_name -> gulmora.control.v1.SwapBan
 	0,  // 8: gulmora.control.v1.WorkerVersion.state:type_name -> gulmora.control.v1.VersionState
-	20, // 9: gulmora.control.v1.WorkerVersion.reload_duration:type_name -> google.protobuf.Duration
-	16, // 10: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
-	1,  // 11: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
-	12, // 12: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
-	7,  // 13: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
-	21, // 14: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
-	22, // 15: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
-	13, // 16: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
-	14, // 17: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
-	6,  // 18: gulmora.control.v1.WorkerDelta.patches:type_name -> gulmora.control.v1.MessagePatch
-	1,  // 19: gulmora.control.v1.WorkerDelta.added:type_name -> gulmora.control.v1.WorkerReport
-	6,  // 20: gulmora.control.v1.MessagePatch.children:type_name -> gulmora.control.v1.MessagePatch
-	8,  // 21: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
-	20, // 22: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 9: gulmora.control.v1.WorkerVersion.load_forecast:type_name -> gulmora.control.v1.LoadForecast
+	1,  // 10: gulmora.control.v1.SiteReport.workers:type_name -> gulmora.control.v1.WorkerReport
+	12, // 11: gulmora.control.v1.SiteReport.received_bytes:type_name -> gulmora.control.v1.SiteReport.ReceivedBytesEntry
+	7,  // 12: gulmora.control.v1.SiteReport.load:type_name -> gulmora.control.v1.LoadReport
+	20, // 13: gulmora.control.v1.SiteReport.epoch_samples:type_name -> gulmora.control.v1.EpochSamples
+	21, // 14: gulmora.control.v1.SiteReport.traffic:type_name -> gulmora.control.v1.TrafficReport
+	13, // 15: gulmora.control.v1.SiteReport.token_interval_microseconds:type_name -> gulmora.control.v1.SiteReport.TokenIntervalMicrosecondsEntry
+	14, // 16: gulmora.control.v1.SiteReport.unmovable_stream_counts:type_name -> gulmora.control.v1.SiteReport.UnmovableStreamCountsEntry
+	6,  // 17: gulmora.control.v1.WorkerDelta.patches:type_name -> gulmora.control.v1.MessagePatch
+	1,  // 18: gulmora.control.v1.WorkerDelta.added:type_name -> gulmora.control.v1.WorkerReport
+	6,  // 19: gulmora.control.v1.MessagePatch.children:type_name -> gulmora.control.v1.MessagePatch
+	8,  // 20: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
+	22, // 21: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }

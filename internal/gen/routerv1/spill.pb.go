@@ -161,7 +161,7 @@ type VersionCapacity struct {
 	// In Capacity.versions: the slots for low priority. The other counts include those that low-priority streams occupy.
 	IdleSlots int64 `protobuf:"varint,3,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
 	// In Capacity.resumable_versions: the slots for migrations, which are those that the site's own drains
-	// do not need, and whose prefills its engines could start soon. Absent below cluster version 4.
+	// do not need, and whose prefills its engines could start soon.
 	MigrationSlots int64 `protobuf:"varint,4,opt,name=migration_slots,json=migrationSlots,proto3" json:"migration_slots,omitempty"`
 	// In Capacity.versions, and only while a rollout limits the capacity.
 	Queue         *VersionQueue `protobuf:"bytes,5,opt,name=queue,proto3" json:"queue,omitempty"`

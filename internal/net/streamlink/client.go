@@ -61,7 +61,7 @@ func NewClient(conn net.Conn, silenceTimeout time.Duration) *Client {
 	return client
 }
 
-// EnableCompression compresses each later request. The peer must support cluster version 4.
+// EnableCompression compresses each later request.
 func (c *Client) EnableCompression() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

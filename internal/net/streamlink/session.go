@@ -22,7 +22,6 @@ const (
 	sessionSilenceTimeout = 30 * time.Second
 
 	// A frame's load has the stream count in its low bits, and the low-priority streams above them.
-	// No key has low priority while a router of cluster version 3, which reads one number, holds a lease.
 	loadBitCount       = 19
 	maxLoad            = 1<<loadBitCount - 1
 	maxPreemptibleLoad = 1<<(32-loadBitCount) - 1

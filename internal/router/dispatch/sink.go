@@ -16,7 +16,7 @@ type Label struct {
 	Epoch   core.Epoch
 	Version core.VersionName
 	Digest  core.Digest
-	// Site and Worker produced the first token. Worker is empty if a router of cluster version 3 chose it.
+	// Site and Worker produced the first token.
 	Site   core.SiteName
 	Worker core.NodeName
 }
