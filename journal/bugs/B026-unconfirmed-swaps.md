@@ -2,10 +2,10 @@
 
 - **Status:** fixed
 - **Found by:** the sixth audit in journal/promise-audit.md, and independent testing of 141606f
-- **Tests:** `TestConfirmationOnVLLMKeepsAStaleSwapFromClients` in `test/engines`; `TestNewReleaseStartsEnginesOnlyWithoutAReferenceAndItsRollbackNone` in `test/worker`; `confirmation_test.go` in `internal/worker`; `confirmation_test.go` in `internal/control/swapcheck` and `internal/control/planner`
+- **Tests:** `TestConfirmationOnVLLMKeepsAStaleSwapFromClients` in `test/engines`; `TestNewReleaseStartsEnginesOnlyWithoutAReferenceAndItsRollbackNone` in `test/worker`; `confirmation_test.go` in `internal/worker`; `TestStaleSwapIsBannedBeforeItServes` in `internal/control/swapcheck`; `confirmation_test.go` in `internal/control/planner`
 - **Changelog:** No client gets a swapped engine's tokens until a fresh start has confirmed that version, and a mismatch then stops nothing that serves.
-- **Upgrade step:** Upgrade the control nodes and every worker; an older worker still serves unconfirmed swaps. `engine.serve_unconfirmed_swaps: true` keeps the earlier rollout times and their risk.
-- **Cost:** One swap and one engine start for each new release (184 s in the main job, by design), and none for a rollback to a confirmed version. A fleet of single-resident workers that cannot spare one for that time stalls until it can; a fleet of one worker restarts for each new release.
+- **Upgrade step:** Upgrade the control nodes and every worker; an older worker still serves unconfirmed swaps.
+- **Cost:** Without a reference engine, one swap and one engine start for each new release, and none for a rollback to a confirmed version. A fleet of single-resident workers that cannot spare one for that time stalls until it can; a fleet of one worker restarts for each new release.
 
 ## Symptom
 
@@ -49,3 +49,7 @@ With the rule removed from the worker, the hold from the planner, or the version
   half of the bytes and 20 s starts ran to its end with 0 violations and one confirmation for each release, but met only 8 of 15 expectations. It missed all five deadlines,
   the rollback's too (13.8 s), and 17 requests failed in the healthy window and 17% in the faulty one. Every refusal was `no_lease`, and the control leader changed
   repeatedly without a fault. Its 79 nodes shared four cores with other scenarios, which is the likely cause, but no run without the fix was compared.
+
+## Since then
+
+The [reference table](../reference-table.md) has replaced this procedure and the audits. It compares every swapped engine.

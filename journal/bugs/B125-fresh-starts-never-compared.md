@@ -2,11 +2,11 @@
 
 - **Status:** partly fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestFreshStartsThatDifferAreAMismatch`, `TestOnlyParametersThatNoSecondWorkerHasAreOutliers`, `TestTwoWorkersThatDifferRestartInTurn` and the expected failure `TestOneOfTwoWorkersThatRepeatTheirDifferenceStops` in `internal/control/swapcheck`; `TestFreshStartThatDiffersFromTheTableDoesNotServe` and `TestFreshStartWaitsForStreamsAndHappensOnce` in `internal/worker`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues` in `internal/worker/engine/openai`; `TestFreshVLLMWithACorruptParameterNeverServes` and, with `-swap-suite`, `TestTieBreakOnVLLMReplacesACorruptStart` in `test/engines`
+- **Tests:** `TestAgreementOutlastsItsWorkers`, `TestOnlyParametersThatNoSecondWorkerHasAreOutliers`, `TestTwoWorkersThatDifferRestartInTurn` and the expected failure `TestOneOfTwoWorkersThatRepeatTheirDifferenceStops` in `internal/control/swapcheck`; `TestFreshStartThatDiffersFromTheTableDoesNotServe` and `TestFreshStartWaitsForStreamsAndHappensOnce` in `internal/worker`; `TestNoServerStartsOnAStoredCheckpointWithUndefinedValues` in `internal/worker/engine/openai`; `TestFreshVLLMWithACorruptParameterNeverServes` and, with `-swap-suite`, `TestTieBreakOnVLLMReplacesACorruptStart` in `test/engines`
 - **Changelog:** No engine starts on a stored version with two values of one tensor. An engine that may swap does not serve if its parameters differ from those that two other workers, or a confirmation, have loaded. If only two workers have loaded a version, and differently, they restart in turn.
 - **Upgrade step:** If this release's `model push` of the current or the previous version's directory warns of two values of one tensor, roll out a repaired one before you update the workers.
 - **Cost:** Each start of an engine that may swap takes a fingerprint: one request of 168 tokens, and one pass over the parameters. Each start also reads both copies of any repeated tensor. Each version adds a log entry. A sole machine that lays out its parameters differently needs an `environment` entry of its own. If the worker that confirms a release is faulty, every worker that has begun to swap starts an engine. If an engine's loads are not reproducible, the first two workers of each version can restart once more, in turn, whatever the load: on two workers at 55% utilization with 70 s starts, first tokens then took up to 18 s.
-- **Known issue:** A machine that corrupts the parameters it loads, as faulty memory could, serves until two other workers, a passed check or a tie-break contradict it; if only two workers without a passed check each repeat their own parameters, or both never do, both serve.
+- **Known issue:** A machine that corrupts the parameters it loads, as faulty memory could, serves from a fresh start until two other machines or a tie-break contradict it; if only two workers each repeat their own parameters, or both never do, both serve.
 
 ## Symptom
 
@@ -56,3 +56,7 @@ that worker restarted, and the next 67 responses equaled a bare engine's. Until 
 
 On four vLLM workers, the one that confirmed a release corrupted every load from then on. It gave 5 of 383 answers of that version, and was then stopped. Two requests were refused, and the
 other three workers served after one start. In a first attempt, which counted only fresh starts, it gave 91 answers.
+
+## Since then
+
+The [reference table](../reference-table.md) has replaced agreements and tie-breaks with one ranking of votes, which keeps these results.

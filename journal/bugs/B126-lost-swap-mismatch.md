@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 141606f, as a lead
-- **Tests:** `TestBanStopsNoConfirmedEngineAndOutlastsItsLossAndARestart` in `internal/worker`; `TestMismatchThatOnlyAWorkerHasIsLoggedAgain` in `internal/control/swapcheck`
+- **Tests:** `TestBanStopsNoConfirmedEngineAndOutlastsItsLossAndARestart` in `internal/worker`; `TestStoredMismatchesBecomeBans` in `internal/control/swapcheck`
 - **Changelog:** A profile whose swap has mismatched never swaps again, also after a restore of an older backup.
 - **Upgrade step:** none
 - **Cost:** A new file on workers, `swap-mismatches.json`, written once for each mismatch.

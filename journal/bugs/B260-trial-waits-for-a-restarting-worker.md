@@ -19,7 +19,7 @@ Turns also counted such a worker as room for the next site.
 ## Fix
 
 A trial counts only if it ends within twice the reload of the site's fastest untried worker. Otherwise that worker tries too. Turns neither count nor return a restarting worker.
-A site that has only restarting workers is still awaited.
+A site that has only restarting workers was still awaited, until the [reference table](../reference-table.md) exempted it.
 
 ## Verification
 

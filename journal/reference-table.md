@@ -1,0 +1,54 @@
+# Confirming swaps during the transfer
+
+## Problem
+
+At 4536d6f7 a weekly release of the main job took 243 s, and its limit is 49 s. For 184 s the fleet waited while one worker swapped and restarted to confirm the swap. That worker
+began only after the slowest site had passed the gate, and its loss or hang cost another start or two. Five procedures shared the job: first checks, confirmations, audits, agreements
+and tie-breaks. They compared one engine with one start, so an engine with another history passed unchecked.
+
+## Options
+
+| Option | Weekly release | Verdict |
+| --- | --- | --- |
+| Serve unconfirmed swaps, and audit later | 56-59 s, measured at 141606f | Deleted. It gave wrong answers ([B26](bugs/B026-unconfirmed-swaps.md)). |
+| Begin the fresh start at the first copy | About 200 s, calculated | Kept for fleets without a reference. By itself it gains the first copy's lead, about 40 s. |
+| A reference engine that is started ahead, and loads each version with the ordinary loader | See below | Chosen. It costs two workers in each scope. |
+| Also swap the first round while the reference loads | No gain if the transfer hides the load | Chosen. It gains one drain and one swap when the verdict comes last, as in an urgent fix. |
+
+## Design
+
+**Every load is a vote.** Workers report their latest starts, swaps and reference loads with fingerprints. One job ranks the fingerprints of each scope and version by their evidence, and logs the winner with
+two witnesses of each kind. One predicate, `controlapi.JudgeLoad`, tells an engine to serve, wait, restart or stop. The old procedures are now cases of the ranking.
+
+- **A swap counts only beside an independent load**, because all swaps can share one defect. It then decides between two references at no cost. A fresh start as the third would let
+  one faulty reference delay a release by 180 s.
+- **Two fresh starts outrank everything**, because references and swaps can share process-wide state. One is not enough: a faulty machine could otherwise stop the fleet ([B125](bugs/B125-fresh-starts-never-compared.md)).
+- **A worker never decides to confirm.** It swaps and waits, and the job names waiting engines for a restart if no reference is loading. That costs one swap before the start, and removes the
+  second selector, the samples and the worker's timers. A restart is named by the ID of the load that it replaces, so it happens once.
+- **The role is a field of the registry**, like `joining`, not an assignment. Assignments end with each rollout, and the gate's total already comes from the registry.
+  A router of cluster version 5 still counts a reference as verified, so the state machine subtracts it.
+- **Reports omit a fingerprint that the table has** with two witnesses. Otherwise each worker would repeat up to 700 bytes for each of its loads.
+- **The swap from random weights is gone.** It amplified stale state that no tensor holds and that a small release hardly changes. Such state now passes while it moves the logprobs
+  by under 0.01, and is caught by the first release at which it does not, since every engine is compared every time. In exchange, a profile swaps from its second release without any check.
+- **Old verdicts are not converted into fingerprints**, because they hold only parameter digests, and vLLM's digest has changed. Mismatches become bans. Workers of cluster version 5 keep reading the verdicts.
+
+**Prove, then move.** `planner.ComputePlan` now has two phases. The first holds the confirmation, the retries and the sites' trials, and either ends the plan or lets the queueing model move clients.
+The three proofs still select their workers separately, and the preview worker is still chosen in the second phase.
+
+- Two workers swap at the first copies, in different sites. They measure the swap before the first forecast needs it, and a stale swap is banned before a third of the fleet has drained.
+- A site that is starting all its engines has nothing to lose, so the first wave does not wait for its trial while the fleet swaps.
+
+## What failed
+
+- The first rule for a cold site was "no loaded engine". It also exempted a site of two workers of which one restarted and the other was on trial, and a fleet that restarts anyway.
+  Two existing tests caught it. A site is now cold only if each of its workers needs over twice the fleet's reload.
+- Both confirming workers first came from the one site that had the files, so its loss cost a whole start.
+- Letting a machine's latest start replace its earlier vote looked natural. In a fleet of two, one corrupt restart would then have ended the agreement that rejects it. Votes only accumulate.
+- The checker counted a reference in its site's total, unlike the gate. It now reads the role from the worker's own gate records.
+
+## Simulation
+
+`TestRandomFaults` runs the job against the workers' state machine, with delayed messages, crashes, failovers, a lost table, stale swaps and one corrupt machine. 1,000 seeds pass.
+It is separate from the control plane's simulation: it has no Raft and no planner, and its assignments are random.
+
+## Measurements
