@@ -187,6 +187,9 @@ func (t *streamTable) openStreamLocked(admitted *admission, instance *loadedInst
 		t.streamedCount++
 	}
 	t.publishLoadLocked()
+	if request.IsMigration {
+		started.Flush() // Its router may be waiting for the credit.
+	}
 	ctx = engine.WithSlotHolder(ctx, started.holdSlot)
 	if checker, hasHealthCheck := instance.Instance.(healthChecker); hasHealthCheck && candidate.isTrial() {
 		candidate.awaitsHealthCheck = true

@@ -2,7 +2,6 @@ package streamlink
 
 import (
 	"context"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -57,7 +56,7 @@ type Client struct {
 // without a byte from the peer, or 750 ms later if the peer's load is 0.
 func NewClient(conn net.Conn, silenceTimeout time.Duration) *Client {
 	client := &Client{link: newLink(conn, liveness{checkInterval: busyHeartbeatInterval, silenceTimeout: silenceTimeout, sendsPings: true})}
-	client.credit.latest.Store(math.MaxUint64)
+	client.credit.setCredit(Credit{StartLimit: noLimit, BurstLimit: noLimit, MaxRank: MaxRank})
 	return client
 }
 
@@ -139,8 +138,7 @@ func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 			c.sendLagProbe()
 			return nil
 		case eventCredit:
-			c.credit.setCredit(Credit{StartLimit: uint64(e.streamID), MaxRank: uint8(e.tokenCount)})
-			return nil
+			return c.credit.receiveCredit(e)
 		case eventEndPart:
 			return c.joinEndPart(e, receiver)
 		case eventPace:

@@ -64,7 +64,7 @@ const (
 	eventPace = lastOutputKind + 3
 	// eventClaim is a Client's workerv1.SlotClaim.
 	eventClaim = lastOutputKind + 4
-	// eventCredit is a Session's Credit, with StartLimit as its streamID and MaxRank as its tokenCount.
+	// eventCredit is a Session's Credit, with StartLimit as its streamID, the excess of that over BurstLimit as its tokenCount, and MaxRank as its payload.
 	eventCredit = lastOutputKind + 5
 	// eventWindow is a Client's extension of a stream's window by tokenCount bytes.
 	eventWindow = lastOutputKind + 6

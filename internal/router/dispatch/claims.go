@@ -124,9 +124,9 @@ func (w *worker) shouldClaim(digest core.Digest, demand waitqueue.Demand) bool {
 }
 
 // hasCredit reports whether the worker lets this router use a slot for request. A suspect
-// needs none, and makes no claim, because a free slot may not isolate it.
+// needs none, and makes no claim, because a free slot may not isolate it. All routers migrate the streams of one worker at the same time.
 func (w *worker) hasCredit(request *slotRequest) bool {
-	return request.needsIsolation || w.client.CountCredit(uint8(request.rank)) > 0
+	return request.needsIsolation || w.client.CountCredit(uint8(request.rank)) > 0 && (!request.isMigration || w.client.HasBurstCredit())
 }
 
 // countUsableSlots returns the slots in view for which this router has credit.

@@ -120,6 +120,7 @@ func (*testWorker) SendState(proto.Message)                {}
 func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
 func (*testWorker) SendClaim(*workerv1.SlotClaim)          {}
 func (*testWorker) ExtendWindow(streamlink.StreamID, int)  {}
+func (*testWorker) HasBurstCredit() bool                   { return true }
 func (*testWorker) CountCredit(uint8) int                  { return math.MaxInt32 }
 func (*testWorker) PeerLoad() int                          { return 0 }
 func (*testWorker) SubscribeToPace()                       {}

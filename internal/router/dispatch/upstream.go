@@ -37,6 +37,7 @@ type link interface {
 	SendClaim(claim *workerv1.SlotClaim)
 	ExtendWindow(streamID streamlink.StreamID, byteCount int)
 	CountCredit(rank uint8) int
+	HasBurstCredit() bool
 	PeerLoad() int
 	PeerPreemptibleLoad() int
 	SinceLastReceive() time.Duration

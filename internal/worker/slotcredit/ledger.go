@@ -1,7 +1,8 @@
 // Package slotcredit divides a worker's free slots among the routers of its site. It has no I/O and reads no clock.
 //
 // A router whose requests wait claims slots. The claims share the free slots in rounds, most urgent first, so a single
-// freed slot belongs to the site's first request. All routers may use the slots that no claim needs, without asking.
+// freed slot belongs to the site's first request. All routers may use the slots that no claim needs, without asking,
+// but for a burst only their equal part of them.
 // The division depends only on the current claims and free slots, so no slot has to be returned or revoked.
 //
 // The caller's duties, in order:
@@ -122,7 +123,8 @@ func (l *Ledger[Router]) DivideSlots(freeCount int, now time.Time, sendCredit fu
 	}
 	unclaimedCount := l.assignShares(max(freeCount, 0))
 	for _, listed := range l.accounts {
-		credit := streamlink.Credit{StartLimit: listed.requestCount + uint64(listed.share+unclaimedCount), MaxRank: streamlink.MaxRank}
+		ownLimit, burstShare := listed.requestCount+uint64(listed.share), (unclaimedCount+len(l.accounts)-1)/len(l.accounts)
+		credit := streamlink.Credit{StartLimit: ownLimit + uint64(unclaimedCount), BurstLimit: ownLimit + uint64(burstShare), MaxRank: streamlink.MaxRank}
 		if listed.share > 0 && unclaimedCount == 0 {
 			// The router's later requests would otherwise overtake the other claims.
 			credit.MaxRank = listed.claim.Rank

@@ -52,8 +52,10 @@ func (s *testSite) divideSlots(freeCount int) (usableCounts []int) {
 func TestAllRoutersMayUseUnclaimedSlots(t *testing.T) {
 	site := newTestSite(16, 3, 0)
 	require.Equal(t, []int{10, 10, 10}, site.divideSlots(10))
+	require.EqualValues(t, 4, site.credits[0].BurstLimit)
 	site.claimSlots(1, 4, 5, 0)
 	require.Equal(t, []int{6, 10, 6}, site.divideSlots(10))
+	require.Equal(t, []uint64{2, 6}, []uint64{site.credits[0].BurstLimit, site.credits[1].BurstLimit})
 	require.EqualValues(t, streamlink.MaxRank, site.credits[1].MaxRank)
 }
 
