@@ -1,7 +1,6 @@
 package labcli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -37,11 +36,10 @@ The run needs 11 times --size of memory, with the default --dir.`, releasebench.
 			if err := options.Validate(); err != nil {
 				return cliutil.NewUsageError("%w", err)
 			}
-			executable, err := os.Executable()
-			if err != nil {
+			var err error
+			if options.Executable, err = os.Executable(); err != nil {
 				return err
 			}
-			options.Executable = cmp.Or(options.Executable, executable)
 			var results []releasebench.Result
 			if err := releasebench.Run(command.Context(), options, func(result releasebench.Result) { results = append(results, result) }); err != nil {
 				return err
@@ -61,7 +59,6 @@ The run needs 11 times --size of memory, with the default --dir.`, releasebench.
 	flags.Var(&options.OriginDisk, "origin-disk", "write-back rate of the origin's disk")
 	flags.Var(&options.WorkerDisk, "worker-disk", "write-back rate of a worker's disk")
 	flags.StringVar(&options.Directory, "dir", "/dev/shm", "`directory` for the checkpoints and the nodes' disks; a real disk adds its own delays")
-	flags.StringVar(&options.Executable, "executable", "", "another gulmora `binary` to measure (default this one)")
 	cliutil.AddJSONFlag(command)
 	return command
 }

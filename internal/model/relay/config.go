@@ -9,7 +9,12 @@ import (
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 )
 
-const maxPipelineDuration = 5 * time.Second
+const (
+	maxPipelineDuration = 5 * time.Second
+	// defaultBufferedBlockCount connections carry 10 Gb/s at a round trip of 200 ms, whatever the size of a block.
+	// A block counts as at least startupBlockBytes.
+	defaultBufferedBlockCount = 128
+)
 
 // Config is the relay section of a worker's or an origin's configuration.
 type Config struct {
@@ -22,8 +27,8 @@ type Config struct {
 	// peer gets at least one. Over a 250 ms round trip, one carries about 9 MB/s at
 	// default kernel settings, and 0.4 MB/s at 0.1% packet loss without BBR.
 	MaxConnectionCount int `yaml:"max_connections"`
-	// MaxBufferBytes lowers that number for large blocks: each connection
-	// buffers the block that it is receiving.
+	// MaxBufferBytes lowers that number, because each connection buffers the block
+	// that it is receiving. 0 is defaultBufferedBlockCount blocks.
 	MaxBufferBytes units.Bytes `yaml:"max_buffer_size"`
 	Coding         CodingScope `yaml:"coding"`
 	// CodedCacheBytes limits the disk space for coded blocks that await forwarding.
@@ -35,7 +40,7 @@ type Config struct {
 // DefaultConfig returns the default configuration.
 func DefaultConfig() Config {
 	return Config{
-		PipelineDuration: scheduler.DefaultPipelineDuration, MaxConnectionCount: 256, MaxBufferBytes: 96 * units.MiB,
+		PipelineDuration: scheduler.DefaultPipelineDuration, MaxConnectionCount: 256,
 		Coding: CodingEverywhere, CodedCacheBytes: 8 * units.GiB, CodedCacheTimeout: time.Minute,
 	}
 }
@@ -54,8 +59,8 @@ func (c Config) Validate() error {
 	if c.CodedCacheTimeout <= 0 {
 		return fmt.Errorf("relay.coded_cache_timeout is %s, expected a positive duration", c.CodedCacheTimeout)
 	}
-	if c.MaxBufferBytes < 1 {
-		return fmt.Errorf("relay.max_buffer_size is %s, expected a positive size", c.MaxBufferBytes)
+	if c.MaxBufferBytes < 0 {
+		return fmt.Errorf("relay.max_buffer_size is %s, expected a positive size or 0", c.MaxBufferBytes)
 	}
 	return nil
 }

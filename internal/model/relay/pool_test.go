@@ -108,3 +108,11 @@ func TestHoldingsPrecedeTheFirstRequestsOnEveryConnection(t *testing.T) {
 	require.Equal(t, appendMessage(appendMessage(nil, holdings, 0), holdings, 0), pool.connections[0].queue.encoded)
 	require.Equal(t, appendMessage(appendMessage(nil, holdings, 0), scheduler.BlockRequest{}, 0), pool.connections[1].queue.encoded)
 }
+
+func TestDefaultBudgetDoesNotFallWithLargeBlocks(t *testing.T) {
+	const demand = 1000
+	budget := connectionBudget{config: DefaultConfig(), remoteDemand: demand}
+	require.Equal(t, defaultBufferedBlockCount, budget.getShare(demand, 1<<20))
+	require.Equal(t, defaultBufferedBlockCount, budget.getShare(demand, 4<<20))
+	require.Equal(t, budget.config.MaxConnectionCount, budget.getShare(demand, 16<<10))
+}

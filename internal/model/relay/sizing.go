@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
@@ -13,9 +14,9 @@ const (
 	remoteConnectionBytes = 512 << 10
 	// startupBlockBytes is the block size that is assumed before the manifest arrives.
 	startupBlockBytes = 1 << 20
-	// Inside a site, connections only spread decryption and hashing over cores.
+	// Inside a site, connections only spread decryption and hashing over cores. One carries about 10 Gb/s.
 	localConnectionBytes    = 1 << 20
-	maxLocalConnectionCount = 4
+	maxLocalConnectionCount = 8
 
 	// lossProbeRoundTripCount covers a dial and TCP's slow start.
 	lossProbeRoundTripCount = 6
@@ -76,6 +77,7 @@ type connectionBudget struct {
 
 // getShare returns the number of connections for a remote source that could use demand.
 func (b *connectionBudget) getShare(demand, blockBytes int) int {
-	available := min(b.config.MaxConnectionCount, int(b.config.MaxBufferBytes)/blockBytes) - b.localDemand
+	bufferBytes := cmp.Or(int(b.config.MaxBufferBytes), defaultBufferedBlockCount*max(blockBytes, startupBlockBytes))
+	available := min(b.config.MaxConnectionCount, bufferBytes/blockBytes) - b.localDemand
 	return min(demand, max(demand*available/max(b.remoteDemand, 1), 1))
 }

@@ -56,7 +56,7 @@ const (
 
 	// maxReadConcurrency and maxReadBufferBytes limit the scans of all versions
 	// together, and each call of ReadPieces.
-	maxReadConcurrency = 8
+	maxReadConcurrency = 16
 	maxReadBufferBytes = 4 * manifest.MaxBlockSize
 )
 
