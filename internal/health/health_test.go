@@ -29,7 +29,11 @@ func parseStatus(t *testing.T, text string) *controlv1.Status {
 
 func TestDiagnoseFleet(t *testing.T) {
 	formatTraffic := func(fields string) string { return `sites {name: "a" traffic {request_rate: 100 ` + fields + `}}` }
+	const reloading = `sites {name: "a" registered_slots: 100 serving_slots: 60 reloading_slots: 30 active_streams: 60 traffic {first_token {sample_count: 5 p95_seconds: 9}}}`
 	for _, testCase := range [][2]string{
+		{reloading + `rollout {state: ROLLOUT_STATE_STAGING}`, ``},
+		{reloading + `rollout {state: ROLLOUT_STATE_STAGING paused {}}`, `capacity_low: .*\nutilization_high: .*\nfirst_token_slow: .*`},
+		{`sites {name: "a" registered_slots: 100 serving_slots: 60 reloading_slots: 10}`, `capacity_low: .*60 of 100.*`},
 		{`sites {name: "a"}` + formatNodes("control", "RUNNING", "UNKNOWN", "RUNNING"), ``},
 		{formatNodes("control", "RUNNING", "RUNNING", "RUNNING", "RUNNING", "NOT_READY"), `control_node_down: .*loss of 1 more.*control4\.`},
 		{

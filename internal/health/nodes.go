@@ -214,16 +214,27 @@ func (d *diagnosis) checkIdentities() {
 	}))
 }
 
+// countReloadingSlots returns the slots that a progressing cutover has taken out of service. The plan counts on
+// the full workers and the queue that result, so those are no problem.
+func (d *diagnosis) countReloadingSlots(site *controlv1.SiteStatus) int64 {
+	rollout := d.status.GetRollout()
+	isWaiting := rollout.GetStaged() || rollout.GetPaused() != nil
+	if state := rollout.GetState(); state == controlv1.RolloutState_ROLLOUT_STATE_STALLED || state == controlv1.RolloutState_ROLLOUT_STATE_STAGING && isWaiting {
+		return 0
+	}
+	return site.GetReloadingSlots()
+}
+
 func (d *diagnosis) checkCapacity() {
 	if d.status.GetEpoch() == 0 {
 		return // No slot can serve before the first rollout.
 	}
 	d.addSiteProblem(capacityLow, fmt.Sprintf("Under %d%% of the registered slots can serve", minServingPercent), func(site *controlv1.SiteStatus) (string, bool) {
-		isLow := site.ServingSlots != nil && 100*site.GetServingSlots() < minServingPercent*site.GetRegisteredSlots()
+		isLow := site.ServingSlots != nil && 100*(site.GetServingSlots()+d.countReloadingSlots(site)) < minServingPercent*site.GetRegisteredSlots()
 		return fmt.Sprintf("%d of %d", site.GetServingSlots(), site.GetRegisteredSlots()), isLow && !site.GetDrained()
 	})
 	d.addSiteProblem(utilizationHigh, fmt.Sprintf("Over %d%% of the serving slots are occupied", maxUtilizationPercent), func(site *controlv1.SiteStatus) (string, bool) {
 		isHigh := site.GetServingSlots() > 0 && 100*site.GetActiveStreams() > maxUtilizationPercent*site.GetServingSlots()
-		return fmt.Sprintf("%d of %d", site.GetActiveStreams(), site.GetServingSlots()), isHigh
+		return fmt.Sprintf("%d of %d", site.GetActiveStreams(), site.GetServingSlots()), isHigh && d.countReloadingSlots(site) == 0
 	})
 }

@@ -29,8 +29,15 @@ const maxStalledPercent = 20
 func (d *diagnosis) checkTraffic() {
 	d.checkFailures(errorRateHigh, "are refused or fail", d.limits.ErrorShare, (*controlv1.Traffic).GetErrorRates)
 	d.checkFailures(rejectionRateHigh, "get a 4xx status", d.limits.RejectionShare, (*controlv1.Traffic).GetRejectionRates)
-	d.checkLatency(firstTokenSlow, "to the first token", d.limits.FirstTokenP95, (*controlv1.Traffic).GetFirstToken)
-	d.checkLatency(interTokenSlow, "between tokens", d.limits.InterTokenP95, (*controlv1.Traffic).GetInterToken)
+	d.checkLatency(firstTokenSlow, "to the first token", d.limits.FirstTokenP95, func(site *controlv1.SiteStatus) *controlv1.Latency {
+		if d.countReloadingSlots(site) > 0 {
+			return nil
+		}
+		return site.GetTraffic().GetFirstToken()
+	})
+	d.checkLatency(interTokenSlow, "between tokens", d.limits.InterTokenP95, func(site *controlv1.SiteStatus) *controlv1.Latency {
+		return site.GetTraffic().GetInterToken()
+	})
 	// A request that hangs is in no rate and no latency until it ends.
 	d.addSiteProblem(streamsStalled, fmt.Sprintf("Open streams have waited over %v for a token", traffic.StallThreshold), func(site *controlv1.SiteStatus) (string, bool) {
 		stalledCount, streamCount := site.GetStalledStreamCount(), max(site.GetActiveStreams(), site.GetStalledStreamCount())
@@ -62,9 +69,9 @@ func (d *diagnosis) checkFailures(code Code, predicate string, limit units.Share
 	})
 }
 
-func (d *diagnosis) checkLatency(code Code, name string, limit time.Duration, getLatency func(*controlv1.Traffic) *controlv1.Latency) {
+func (d *diagnosis) checkLatency(code Code, name string, limit time.Duration, getLatency func(*controlv1.SiteStatus) *controlv1.Latency) {
 	d.addSiteProblem(code, fmt.Sprintf("The p95 of the time %s is over %v", name, limit), func(site *controlv1.SiteStatus) (string, bool) {
-		latency := getLatency(site.GetTraffic())
+		latency := getLatency(site)
 		return FormatSeconds(latency.GetP95Seconds()), latency.GetSampleCount() >= minLatencySampleCount && latency.GetP95Seconds() > limit.Seconds()
 	})
 }

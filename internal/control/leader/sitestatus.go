@@ -137,6 +137,9 @@ func (o *siteObservation) setWorkerFigures(status *controlv1.SiteStatus, desired
 		if isHealthy && !worker.member.GetDrained() && !worker.member.GetReference() && desired.GetCurrent() != nil {
 			servingSlots += worker.member.GetSlots()
 		}
+		if workerState == controlv1.NodeState_NODE_STATE_LOADING && controlapi.FindAssignment(desired, worker.member.GetName()) != nil {
+			status.ReloadingSlots += worker.member.GetSlots()
+		}
 	}
 	status.RunningSlots, status.VerifiedSlots, status.ReadySlots = new(capacity.GetRunningSlots()), new(capacity.GetVerifiedSlots()), new(capacity.GetReadySlots())
 	status.ActiveStreams, status.RunningWorkerCount = new(o.view.report.GetActiveStreams()), new(int64(len(o.workers)))

@@ -710,6 +710,8 @@ type SiteStatus struct {
 	TransferRates map[string]float64 `protobuf:"bytes,21,rep,name=transfer_rates,json=transferRates,proto3" json:"transfer_rates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Active streams that have waited over 5 s for a token.
 	StalledStreamCount *int64 `protobuf:"varint,22,opt,name=stalled_stream_count,json=stalledStreamCount,proto3,oneof" json:"stalled_stream_count,omitempty"`
+	// Slots that do not serve because the leader has assigned their workers another version.
+	ReloadingSlots int64 `protobuf:"varint,23,opt,name=reloading_slots,json=reloadingSlots,proto3" json:"reloading_slots,omitempty"`
 	// The site gets no lease until a rollout has committed without it.
 	Withdrawn     bool `protobuf:"varint,80,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -903,6 +905,13 @@ func (x *SiteStatus) GetTransferRates() map[string]float64 {
 func (x *SiteStatus) GetStalledStreamCount() int64 {
 	if x != nil && x.StalledStreamCount != nil {
 		return *x.StalledStreamCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetReloadingSlots() int64 {
+	if x != nil {
+		return x.ReloadingSlots
 	}
 	return 0
 }
@@ -1430,8 +1439,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0fclient_id_share\x18\x03 \x01(\x01R\rclientIdShare\x12-\n" +
 	"\x12includes_anonymous\x18\x04 \x01(\bR\x11includesAnonymous\x12(\n" +
 	"\rtraffic_share\x18\x05 \x01(\x01H\x00R\ftrafficShare\x88\x01\x01B\x10\n" +
-	"\x0e_traffic_share\"\xfe\n" +
-	"\n" +
+	"\x0e_traffic_share\"\xa7\v\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1463,7 +1471,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"R\fservingSlots\x88\x01\x01\x125\n" +
 	"\atraffic\x18\x14 \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x12X\n" +
 	"\x0etransfer_rates\x18\x15 \x03(\v21.gulmora.control.v1.SiteStatus.TransferRatesEntryR\rtransferRates\x125\n" +
-	"\x14stalled_stream_count\x18\x16 \x01(\x03H\vR\x12stalledStreamCount\x88\x01\x01\x12\x1c\n" +
+	"\x14stalled_stream_count\x18\x16 \x01(\x03H\vR\x12stalledStreamCount\x88\x01\x01\x12'\n" +
+	"\x0freloading_slots\x18\x17 \x01(\x03R\x0ereloadingSlots\x12\x1c\n" +
 	"\twithdrawn\x18P \x01(\bR\twithdrawn\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
