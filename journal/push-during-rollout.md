@@ -41,6 +41,6 @@ In virtual time, with the operator beside one origin, and the other origin and t
 
 ## Wrong guesses
 
-- Hashing looked like the client's main cost, because it ran three times. It was about a sixth; the encoder is the rest.
+- Hashing looked like the client's main cost, because it ran three times. Removing two of those passes saved only about a quarter; the encoder costs most.
 - The far origin and its site's workers were expected to fetch separate copies over one link. They share one, and `TestFarSiteStagesWithinOneTransferOfTheVersion` keeps it so.
 - The history identified content by its name. An aborted upload's name can get other content later, so such a rollout keeps its digest, and `--force` applies to that.
