@@ -105,6 +105,26 @@ func (g *controlGroup) waitForClusterVersion(version uint32) {
 	}, labtest.Timeout, 100*time.Millisecond)
 }
 
+// waitUntilRevoked covers a node that was removed below cluster version 6.
+func (g *controlGroup) waitUntilRevoked(node core.NodeName) {
+	require.EventuallyWithT(g.T, func(collect *assert.CollectT) {
+		require.Positive(collect, controlapi.GetNodeGeneration(g.readState(collect, g.members[0]).GetDesiredState().GetRegistry().GetAccess(), node))
+	}, labtest.Timeout, 100*time.Millisecond)
+}
+
+// formatOperatorChanges returns the registry without what a leader of cluster version 6 adds by itself.
+func formatOperatorChanges(snapshot *controlv1.Snapshot) string {
+	registry := proto.CloneOf(snapshot.GetDesiredState().GetRegistry())
+	registry.LogIndex = 0
+	registry.Access.Credentials = slices.DeleteFunc(registry.Access.Credentials, func(credential *controlv1.Credential) bool {
+		return strings.HasPrefix(credential.GetName(), core.NodeCredentialPrefix)
+	})
+	for _, member := range registry.GetMembers() {
+		member.Reference = false
+	}
+	return prototext.Format(registry)
+}
+
 // operatorCommand is a shell command, and the lowest cluster version at which it succeeds.
 type operatorCommand struct {
 	script         string
@@ -124,6 +144,7 @@ func listOperatorCommands(suffix string) (commands []operatorCommand) {
 		{"rollout promote", core.OldestClusterVersion},
 		{"rollout abort", neverSucceeds},
 		{"rollout undo --reason errors", core.OldestClusterVersion},
+		{"rollout start v1 --stage-only --withdraw-sites", core.ClusterVersion6},
 		{"rollout start v1 --stage-only", core.OldestClusterVersion},
 		{"rollout abort", core.OldestClusterVersion},
 		{"model remove v2", neverSucceeds},
@@ -185,9 +206,11 @@ func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 	before := g.waitForEqualStates("the commands")
 	g.updateNodes("", g.members...)
 	g.waitForClusterVersion(core.LatestClusterVersion)
+	g.waitUntilRevoked("south-spare10")
 	after := g.waitForEqualStates("the replay")
-	require.Equal(t, prototext.Format(before.GetDesiredState().GetRegistry()), prototext.Format(after.GetDesiredState().GetRegistry()))
+	require.Equal(t, formatOperatorChanges(before), formatOperatorChanges(after))
 	require.Equal(t, before.GetDesiredState().GetEpoch(), after.GetDesiredState().GetEpoch())
+	g.runEveryCommand(core.LatestClusterVersion, "30")
 	g.WaitUntilServing("west-router-2", g.LoadCluster().APIKey)
 }
 

@@ -108,3 +108,18 @@ func TestFleetOfClusterVersion4IsRefusedAndKeepsServing(t *testing.T) {
 	f.RunWithRelease("gulmora rollout undo")
 	f.WaitUntilServing("west-router-2", f.LoadCluster().APIKey)
 }
+
+// An autoscaler's image can have the earlier binary long after the control nodes are upgraded.
+func TestWorkerOfThePreviousReleaseJoinsUnderARevokedName(t *testing.T) {
+	t.Parallel()
+	f := deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version5Commit), 2)
+	f.RunScript(`gulmora init fleet/provisioned.yaml --dir fleet
+		for node in $(ls fleet/nodes | grep -e -control -e east-router); do deploy/update-node fleet "$node"; done
+		until gulmora status --json | grep -q '^  "cluster_version": 6'; do sleep 0.2; done
+		gulmora node token --site east > east.token
+		gulmora join --no-start --token-file east.token --name joined --address earlier:7400 --dir earlier
+		gulmora node remove joined`)
+	f.RunWithRelease(`ssh joined sudo "$RELEASE/deploy/join-node" --token-file east.token --name joined --address joined:7400
+		gulmora node wait joined`)
+	require.Regexp(t, `joined .*v2 ready`, f.RunScript("until gulmora node list | grep 'joined .* ready'; do sleep 0.2; done"))
+}
