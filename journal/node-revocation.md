@@ -19,6 +19,7 @@ The credential is called `node/NAME`, because a node and an operator can share a
   Nodes carry it in `dnQualifier`, which that release ignores.
 - **A certificate is public.** If a join signed a removed worker's key again, the holder of that key could copy the new certificate from a handshake. The join makes a new key.
 - **A raise during a recovery must not revoke the backup's removed names.** The lost log may have added them again.
+- **A site's only router can hide its own removal.** Workers poll the control group only while no router is connected. Control nodes therefore send a router's revocation to its site's workers.
 - **A renewal keeps the caller's generation.** With the group's, a worker would renew into a revoked certificate after a restore.
 
 Connections are tracked by weak pointers. A wrapper with a `Close` hook would have hidden the socket from the code that sets its options.

@@ -105,18 +105,12 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 		server.prober.run(ctx, server.group)
 		return nil
 	})
-	tasks.Go(func() error {
-		server.announceLeadership(ctx)
-		return nil
-	})
-	tasks.Go(func() error {
-		server.collectRevocations(ctx)
-		return nil
-	})
-	tasks.Go(func() error {
-		server.removeDeadWorkers(ctx)
-		return nil
-	})
+	for _, run := range []func(context.Context){server.announceLeadership, server.collectRevocations, server.removeDeadWorkers, server.revokeRemovedRouters} {
+		tasks.Go(func() error {
+			run(ctx)
+			return nil
+		})
+	}
 	tasks.Go(func() error {
 		defer stopServing()
 		return server.group.Run(ctx)

@@ -109,6 +109,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	node.registerDiagnostics()
 	node.Server.HandleHTTP(announcementPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveAnnouncement))
 	node.Server.HandleHTTP(revocationsPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveRevocations))
+	node.Server.HandleHTTP(newRevocationPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveNewRevocation))
 	node.Server.HandleHTTP(grantAgePath, []core.Role{core.RoleControl, core.RoleOperator}, http.HandlerFunc(node.serveGrantAge))
 	if node.Revocations, err = revocation.Open(config.DataDir, credentials, logger); err != nil {
 		return nil, err

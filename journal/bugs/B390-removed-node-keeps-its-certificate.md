@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a review of 4536d6f7
-- **Tests:** `TestRemovedNodeIsRefusedEverywhereAlsoAfterItsNameReturns` and `TestRemovedWorkerJoinsAgainWithANewKeyAndServes` in `test/access`; `TestRevocationOfANodeClosesItsConnectionsAtEitherEnd` in `internal/net/transport`; `TestEachKindOfRemovalRevokesItsNodes` in `internal/control/state`
+- **Tests:** `TestRemovedNodeIsRefusedEverywhereAlsoAfterItsNameReturns`, `TestWorkersRefuseTheRemovedOnlyRouterOfTheirSite` and `TestRemovedWorkerJoinsAgainWithANewKeyAndServes` in `test/access`; `TestRevocationOfANodeClosesItsConnectionsAtEitherEnd` in `internal/net/transport`; `TestEachKindOfRemovalRevokesItsNodes` in `internal/control/state`
 - **Changelog:** `node remove`, `site remove` and the replacement of a worker revoke the node's certificates on every node, also on open connections and after the name returns.
 - **Upgrade step:** After `node add` of a name that was removed, install the node again: its earlier files stay refused. An ephemeral worker that has been stopped since before 4536d6f7 must join again.
 - **Cost:** About 50 bytes in the registry for each name that was ever removed. The removal of a running router cuts its streams.

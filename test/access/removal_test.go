@@ -63,6 +63,17 @@ func TestRemovedNodeIsRefusedEverywhereAlsoAfterItsNameReturns(t *testing.T) {
 	f.checkHealthOfAll(earlier, removed.Name, "is revoked")
 }
 
+// The router is the workers' only source of the registry, and keeps running.
+func TestWorkersRefuseTheRemovedOnlyRouterOfTheirSite(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	f.run("node remove site1-router1")
+	f.waitUntil(func(collect *assert.CollectT) {
+		log, _ := os.ReadFile(f.LogPath("site1-worker1"))
+		assert.Contains(collect, string(log), "the certificate of router site1-router1 is revoked")
+	})
+}
+
 func TestRemovedWorkerJoinsAgainWithANewKeyAndServes(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
