@@ -41,17 +41,18 @@ const (
 
 // fixture is a real worker and a seeding origin. The test acts as the router.
 type fixture struct {
-	test       testing.TB
-	config     Config
-	seed       *store.Store
-	seeder     *relay.Service
-	members    []core.Member
-	routerNode *node.Node
-	workerNode *node.Node
-	member     core.Member
-	logPath    string
-	stopWorker func()
-	desired    *controlv1.DesiredState
+	test         testing.TB
+	config       Config
+	dependencies Dependencies
+	seed         *store.Store
+	seeder       *relay.Service
+	members      []core.Member
+	routerNode   *node.Node
+	workerNode   *node.Node
+	member       core.Member
+	logPath      string
+	stopWorker   func()
+	desired      *controlv1.DesiredState
 	*testRouter
 }
 
@@ -96,7 +97,7 @@ func (f *fixture) startWorker() {
 		_ = logFile.Close()
 	})
 	f.workerNode = self
-	f.stopWorker = nodetest.Start(f.test, func(ctx context.Context) error { return Run(ctx, self, f.config, Dependencies{}) })
+	f.stopWorker = nodetest.Start(f.test, func(ctx context.Context) error { return Run(ctx, self, f.config, f.dependencies) })
 	f.testRouter = f.connectRouter()
 }
 

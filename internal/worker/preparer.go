@@ -223,6 +223,9 @@ func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *p
 			return err
 		}
 	}
+	if result.locked != nil {
+		snapshot.MarkLocked(result.locked.isIntact)
+	}
 	result.isVerified = true
 	p.publishResult(job, result)
 	for ctx.Err() == nil && job.fitsInMemory.Load() == fitsInMemory && (result.locked == nil || result.locked.isIntact()) {

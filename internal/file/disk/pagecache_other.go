@@ -2,12 +2,6 @@
 
 package disk
 
-import (
-	"math"
-	"os"
-)
-
-// GetMemoryBytes returns math.MaxInt64, which means unknown.
-func GetMemoryBytes() int64 { return math.MaxInt64 }
+import "os"
 
 func evictRange(*os.File, Range) {}

@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/net/loopback"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node/heapbudget"
 	"github.com/gulmora/gulmora/internal/provision"
 )
 
@@ -123,7 +123,7 @@ func haveSameNodes(first, second topology.Topology) bool {
 
 // getHostMemoryShare divides a quarter of the machine's memory among the workers.
 func getHostMemoryShare(fleetTopology topology.Topology) int64 {
-	return disk.GetMemoryBytes() / 4 / int64(max(len(fleetTopology.Nodes()), 1))
+	return int64(heapbudget.ReadMemoryCap()) / 4 / int64(max(len(fleetTopology.Nodes()), 1))
 }
 
 func buildSettings(fleetTopology topology.Topology) topology.Settings {

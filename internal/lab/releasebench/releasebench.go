@@ -128,9 +128,12 @@ func (b *benchmark) generateCheckpoint(ctx context.Context, name Case) error {
 // useCluster calls use while a cluster of single-resident workers serves the base version.
 func (b *benchmark) useCluster(ctx context.Context, sites []topology.Site, use func() error) (err error) {
 	worker := yamlfile.Settings{}.With("resident_version_limit", 1).With("engine.fake.swap_delay", "1s").With("engine.fake.load_after_staging", true)
+	// The lab's default divides this machine's memory among all nodes. A real worker has room for the base and the release.
+	memoryLimit := 3 * int64(b.Size)
 	if b.UsesOnlyDisk {
-		worker = worker.With("host_memory_limit", 0)
+		memoryLimit = 0
 	}
+	worker = worker.With("host_memory_limit", memoryLimit)
 	fleet := topology.Default()
 	fleet.Sites, fleet.RouterCount, fleet.ControlCount, fleet.OriginSites = sites, 1, 1, []core.SiteName{"near"}
 	fleet.Network = topology.Network{MinRoundTrip: b.RoundTrip, MaxRoundTrip: b.RoundTrip, SiteBandwidth: b.Link}

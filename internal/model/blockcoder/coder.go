@@ -21,8 +21,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bufferpool"
-	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/node/heapbudget"
 )
 
 // MaxBaseCount is the number of bases that a receiver may name. An origin keeps
@@ -78,7 +78,7 @@ func New(versions *store.Store, options Options) *Coder {
 	factory := promauto.With(options.Metrics)
 	return &Coder{
 		options: options, store: versions, cache: &cache{store: versions, maxBytes: options.CacheBytes},
-		planners: planners, rejected: rejected, memoryBytes: disk.GetMemoryBytes(),
+		planners: planners, rejected: rejected, memoryBytes: int64(heapbudget.ReadMemoryCap()),
 		encoderSlots: make(chan struct{}, GetConcurrency()), uncachedBytes: semaphore.NewWeighted(maxUncachedBytes),
 		encodedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "gulmora_codec_encoded_bytes_total", Help: "Raw bytes of the blocks that this node has encoded."}),
 		decodedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "gulmora_codec_decoded_bytes_total", Help: "Raw bytes of the blocks that this node has decoded and stored."}),

@@ -65,10 +65,25 @@ func (v *Version) checkMemoryCopy() (isLoadable bool) {
 // IsInMemory reports whether the files are locked in memory, and were verified there.
 func (s *Snapshot) IsInMemory() bool { return s.isInMemory }
 
-// Verify hashes every block, unless they are in an unmodified memory copy. A corrupt one
-// becomes missing, and the error then matches ErrCorrupt.
+// MarkLocked declares that the files were locked in the page cache before Verify succeeded. While
+// isIntact confirms the lock and the files, no snapshot of the version needs another hash.
+func (s *Snapshot) MarkLocked(isIntact func() bool) {
+	isStillVerified := func() bool { return s.version.getLossCount() == s.lossCount && isIntact() }
+	s.version.isVerifiedInPageCache.Store(&isStillVerified)
+}
+
+func (s *Snapshot) needsHash() bool {
+	if s.isInMemory {
+		return !s.version.checkMemoryCopy()
+	}
+	isVerified := s.version.isVerifiedInPageCache.Load()
+	return isVerified == nil || !(*isVerified)() || s.version.getLossCount() != s.lossCount
+}
+
+// Verify hashes every block, unless memory has held them unmodified since an earlier hash. A corrupt
+// one becomes missing, and the error then matches ErrCorrupt.
 func (s *Snapshot) Verify(ctx context.Context) error {
-	if s.isInMemory && s.version.checkMemoryCopy() {
+	if !s.needsHash() {
 		return nil
 	}
 	defer s.version.scanner.budget.beginLoad()()

@@ -111,3 +111,19 @@ func TestReadFileVerifiesTheContent(t *testing.T) {
 	_, err = version.ReadFile("config.json")
 	require.ErrorIs(t, err, store.ErrCorrupt)
 }
+
+func TestLockedFilesAreHashedAgainOnlyAfterTheLockEnds(t *testing.T) {
+	m := newModel(t, 1)
+	version := storeModel(t, openStore(t, t.TempDir(), store.Options{}), m)
+	locked, err := version.PrepareLoad(t.Context())
+	require.NoError(t, err)
+	isLocked := true
+	locked.MarkLocked(func() bool { return isLocked })
+	require.NoError(t, os.WriteFile(filepath.Join(version.Directory(), "config.json"), make([]byte, 100), 0o600))
+
+	loading, err := version.PrepareLoad(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, loading.Verify(t.Context()))
+	isLocked = false
+	require.ErrorIs(t, loading.Verify(t.Context()), store.ErrCorrupt)
+}

@@ -28,9 +28,11 @@ type Version struct {
 	scanner     *blockScanner
 	reservation *spaceReservation
 
-	needsScrub atomic.Bool
-	cancel     context.CancelFunc
-	background sync.WaitGroup
+	// isVerifiedInPageCache is set by Snapshot.MarkLocked.
+	isVerifiedInPageCache atomic.Pointer[func() bool]
+	needsScrub            atomic.Bool
+	cancel                context.CancelFunc
+	background            sync.WaitGroup
 }
 
 func newVersion(s *Store, m *manifest.Manifest) *Version {
