@@ -1,9 +1,8 @@
 // Package slotcredit divides a worker's free slots among the routers of its site. It has no I/O and reads no clock.
 //
 // A router whose requests wait claims slots. The claims share the free slots in rounds, most urgent first, so a single
-// freed slot belongs to the site's first request. All routers may use the slots that no claim needs, without asking,
-// but for a burst only their equal part of them.
-// The division depends only on the current claims and free slots, so no slot has to be returned or revoked.
+// freed slot belongs to the site's first request. A router keeps its share until it uses it, its claim ends, or a claim
+// of a lower rank has none. All routers may use the slots that no claim needs, but for a burst only an equal part of them.
 //
 // The caller's duties, in order:
 //
@@ -24,7 +23,7 @@ const (
 	// ClaimLifetime is the longest time for which a router that has stopped keeps slots from the others.
 	ClaimLifetime = 500 * time.Millisecond
 	// A claim's share of a round is one in roundShareDivisor slots, or at least one. With streams of 10 s, a router that
-	// answers after 150 ms can so take every freed slot, and one that does not answer leaves the others almost all of them.
+	// answers after 150 ms can so take every freed slot, and one that does not answer gets no more than that.
 	roundShareDivisor = 64
 	// legacyTurnDuration exceeds the time for which a router of cluster version 5 leaves a freed slot to others.
 	legacyTurnDuration = 25 * time.Millisecond
@@ -43,7 +42,7 @@ type account[Router comparable] struct {
 	claim        Claim
 	// claimedAt is zero until the first claim. A router of cluster version 5 sends none, and accepts no credit.
 	claimedAt time.Time
-	// share is the slots of the claim in the latest division.
+	// share is the free slots that the claim owns.
 	share  int
 	credit streamlink.Credit
 	// hasCredit means that the router has been sent credit.
@@ -90,13 +89,18 @@ func (l *Ledger[Router]) HasClaims() bool { return len(l.claimants) > 0 }
 func (l *Ledger[Router]) SetClaim(router Router, claim Claim, now time.Time) {
 	claimant := l.findAccount(router)
 	claimant.claim, claimant.claimedAt = claim, now
+	for _, listed := range l.accounts {
+		if claim.RequestCount > 0 && claimant.share == 0 && listed.claim.Rank > claim.Rank {
+			listed.share = 0
+		}
+	}
 }
 
 // RecordRequest counts a request against the credit and the claim of router.
 func (l *Ledger[Router]) RecordRequest(router Router) {
 	sender := l.findAccount(router)
 	sender.requestCount++
-	sender.claim.RequestCount = max(sender.claim.RequestCount-1, 0)
+	sender.claim.RequestCount, sender.share = max(sender.claim.RequestCount-1, 0), max(sender.share-1, 0)
 	if sender.isLegacy() {
 		l.legacyTurnEndsAt = time.Time{}
 	} else if l.HasClaims() {
@@ -117,11 +121,12 @@ func (l *Ledger[Router]) countLegacyRouters() (routerCount int) {
 // division changes by itself, or the zero time.
 func (l *Ledger[Router]) DivideSlots(freeCount int, now time.Time, sendCredit func(Router, streamlink.Credit)) (expiresAt time.Time) {
 	expiresAt = l.sortClaimants(now)
-	isLegacyTurn := l.updateLegacyTurn(freeCount, now)
+	unownedCount := l.limitShares(max(freeCount, 0))
+	isLegacyTurn := l.updateLegacyTurn(unownedCount, now)
 	if isLegacyTurn {
-		freeCount, expiresAt = freeCount-1, l.legacyTurnEndsAt
+		unownedCount, expiresAt = max(unownedCount-1, 0), l.legacyTurnEndsAt
 	}
-	unclaimedCount := l.assignShares(max(freeCount, 0))
+	unclaimedCount := l.raiseShares(unownedCount)
 	for _, listed := range l.accounts {
 		ownLimit, burstShare := listed.requestCount+uint64(listed.share), (unclaimedCount+len(l.accounts)-1)/len(l.accounts)
 		credit := streamlink.Credit{StartLimit: ownLimit + uint64(unclaimedCount), BurstLimit: ownLimit + uint64(burstShare), MaxRank: streamlink.MaxRank}
@@ -141,12 +146,13 @@ func (l *Ledger[Router]) DivideSlots(freeCount int, now time.Time, sendCredit fu
 func (l *Ledger[Router]) sortClaimants(now time.Time) (expiresAt time.Time) {
 	l.claimants = l.claimants[:0]
 	for _, listed := range l.accounts {
-		listed.share = 0
 		if claimEndsAt := listed.claimedAt.Add(ClaimLifetime); listed.claim.RequestCount > 0 && now.Before(claimEndsAt) {
 			l.claimants = append(l.claimants, listed)
 			if expiresAt.IsZero() || claimEndsAt.Before(expiresAt) {
 				expiresAt = claimEndsAt
 			}
+		} else {
+			listed.share = 0
 		}
 	}
 	slices.SortStableFunc(l.claimants, func(a, b *account[Router]) int {
@@ -156,24 +162,33 @@ func (l *Ledger[Router]) sortClaimants(now time.Time) (expiresAt time.Time) {
 }
 
 // updateLegacyTurn starts a turn that is due, and reports whether one lasts.
-func (l *Ledger[Router]) updateLegacyTurn(freeCount int, now time.Time) (isLegacyTurn bool) {
+func (l *Ledger[Router]) updateLegacyTurn(unownedCount int, now time.Time) (isLegacyTurn bool) {
 	switch {
 	case !l.HasClaims():
 		l.legacyTurnCount, l.legacyTurnEndsAt = 0, time.Time{}
-	case l.legacyTurnCount >= 1 && freeCount > 0 && !now.Before(l.legacyTurnEndsAt):
+	case l.legacyTurnCount >= 1 && unownedCount > 0 && !now.Before(l.legacyTurnEndsAt):
 		l.legacyTurnCount, l.legacyTurnEndsAt = min(l.legacyTurnCount-1, float64(len(l.accounts))), now.Add(legacyTurnDuration)
 	}
 	return now.Before(l.legacyTurnEndsAt)
 }
 
-// assignShares returns the part of freeCount that no claim needs.
-func (l *Ledger[Router]) assignShares(freeCount int) (unclaimedCount int) {
-	for previousCount := -1; freeCount != previousCount; {
-		previousCount = freeCount
-		for _, claimant := range l.claimants {
-			addedCount := min(l.roundShare, claimant.claim.RequestCount-claimant.share, freeCount)
-			claimant.share, freeCount = claimant.share+addedCount, freeCount-addedCount
-		}
+// limitShares reduces the shares to their claims, and the least urgent ones to freeCount. It returns the slots without an owner.
+func (l *Ledger[Router]) limitShares(freeCount int) (unownedCount int) {
+	for _, claimant := range l.claimants {
+		claimant.share = min(claimant.share, claimant.claim.RequestCount, freeCount)
+		freeCount -= claimant.share
 	}
 	return freeCount
+}
+
+// raiseShares raises the smallest shares first, and returns the part of unownedCount that no claim needs.
+func (l *Ledger[Router]) raiseShares(unownedCount int) (unclaimedCount int) {
+	isShort := func(claimant *account[Router]) bool { return claimant.share < claimant.claim.RequestCount }
+	for level := l.roundShare; unownedCount > 0 && slices.ContainsFunc(l.claimants, isShort); level += l.roundShare {
+		for _, claimant := range l.claimants {
+			addedCount := max(min(level, claimant.claim.RequestCount, claimant.share+unownedCount)-claimant.share, 0)
+			claimant.share, unownedCount = claimant.share+addedCount, unownedCount-addedCount
+		}
+	}
+	return unownedCount
 }

@@ -78,6 +78,23 @@ func TestClaimsShareAnEmptyWorkerExactly(t *testing.T) {
 	site.claimSlots(1, 10, 5, 2*time.Second)
 	site.claimSlots(2, 256, 5, time.Second)
 	require.Equal(t, []int{124, 10, 122}, site.divideSlots(256))
+
+	// The requests of the other routers are in transit.
+	for range 124 {
+		site.sendRequest(0)
+	}
+	require.Equal(t, []int{0, 10, 122}, site.divideSlots(132))
+	require.Equal(t, []int{1, 10, 122}, site.divideSlots(133))
+}
+
+func TestClaimOfALowerRankTakesAnUnusedShare(t *testing.T) {
+	site := newTestSite(16, 2, 0)
+	site.claimSlots(0, 8, 5, time.Second)
+	require.Equal(t, []int{4, 0}, site.divideSlots(4))
+	site.claimSlots(1, 1, 5, time.Minute)
+	require.Equal(t, []int{4, 0}, site.divideSlots(4))
+	site.claimSlots(1, 1, 4, 0)
+	require.Equal(t, []int{3, 1}, site.divideSlots(4))
 }
 
 func TestStoppedRouterKeepsOneRoundsShareUntilItsClaimExpires(t *testing.T) {
@@ -86,9 +103,12 @@ func TestStoppedRouterKeepsOneRoundsShareUntilItsClaimExpires(t *testing.T) {
 	expiresAt := site.now.Add(ClaimLifetime)
 	site.now = site.now.Add(time.Millisecond)
 	site.claimSlots(1, 256, 5, 0)
-	freeCount := 100
-	for ; site.divideSlots(freeCount)[1] > 0; freeCount-- {
-		site.sendRequest(1)
+	freeCount := 0
+	for range 100 {
+		if freeCount++; site.divideSlots(freeCount)[1] > 0 {
+			site.sendRequest(1)
+			freeCount--
+		}
 	}
 	require.Equal(t, 4, freeCount)
 	require.Equal(t, expiresAt, site.expiresAt)
