@@ -31,8 +31,11 @@ const (
 )
 
 // JudgeLoad is the predicate of the reference table. A worker evaluates it before the engine of load serves,
-// and again for each desired state. load is a start or a swap with its fingerprint. reason explains a restart or a rejection.
-func JudgeLoad[Name ~string](desired *controlv1.DesiredState, worker Name, load *controlv1.EngineLoad, isServing bool) (_ Judgment, reason string) {
+// and again for each desired state. load is a start or a swap, and ownLoads is the worker's WorkerReport.loads, all with their
+// fingerprints. reason explains a restart or a rejection.
+func JudgeLoad[Name ~string](
+	desired *controlv1.DesiredState, worker Name, load *controlv1.EngineLoad, ownLoads []*controlv1.EngineLoad, isServing bool,
+) (_ Judgment, reason string) {
 	version := FindVersionRecord(FindScopeRecord(desired, load.GetScope()), load.GetDigest())
 	isAccepted := FindConsensus(version, load.GetFingerprint()) != nil
 	switch refusal := GetSwapRefusal(desired, load.GetScope(), load.GetDigest()); {
@@ -43,6 +46,8 @@ func JudgeLoad[Name ~string](desired *controlv1.DesiredState, worker Name, load 
 		return start.GetWorker() == string(worker) && start.GetLoadId() == load.GetId()
 	}):
 		return JudgmentRestart, "a fresh start must confirm the version"
+	case !isServing && !version.GetIsAgreed() && isDoubtfulStart(version, load, ownLoads):
+		return JudgmentRestart, "the start differs from an earlier load of the same files, so a second start decides"
 	case isServing || load.GetKind() == controlv1.LoadKind_LOAD_KIND_START || isAccepted:
 		return JudgmentServe, ""
 	case refusal != "":
@@ -50,6 +55,24 @@ func JudgeLoad[Name ~string](desired *controlv1.DesiredState, worker Name, load 
 	default:
 		return JudgmentWait, ""
 	}
+}
+
+// isDoubtfulStart reports whether load is the worker's first start of its version, and differs
+// from a reference engine's load, or in its parameters from the worker's own swap. Either may be the faulty one.
+func isDoubtfulStart(version *controlv1.VersionRecord, load *controlv1.EngineLoad, ownLoads []*controlv1.EngineLoad) bool {
+	isContradicted := FindConsensus(version, load.GetFingerprint()) == nil && slices.ContainsFunc(version.GetAccepted(), func(consensus *controlv1.Consensus) bool {
+		return CountWitnesses(consensus, controlv1.LoadKind_LOAD_KIND_REFERENCE) > 0
+	})
+	for _, earlier := range ownLoads {
+		switch {
+		case earlier.GetId() >= load.GetId() || !bytes.Equal(earlier.GetDigest(), load.GetDigest()) || !IsSameScope(earlier.GetScope(), load.GetScope()):
+		case earlier.GetKind() == controlv1.LoadKind_LOAD_KIND_START:
+			return false
+		case earlier.GetFingerprint() != nil && !bytes.Equal(earlier.GetFingerprint().GetParameterDigest(), load.GetFingerprint().GetParameterDigest()):
+			isContradicted = true
+		}
+	}
+	return isContradicted && load.GetKind() == controlv1.LoadKind_LOAD_KIND_START
 }
 
 // GetSwapRefusal returns why no engine of scope may begin a swap to the version with digest, or "".

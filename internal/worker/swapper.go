@@ -54,7 +54,7 @@ func (l *loader) replaceWeights(ctx context.Context, process *engineProcess, wei
 	// The answers of an engine that is known to be wrong must not count against the release.
 	digest := weights.Manifest().Digest()
 	load := &controlv1.EngineLoad{Digest: digest[:], Scope: process.scope, Kind: controlv1.LoadKind_LOAD_KIND_SWAP, Fingerprint: fingerprint}
-	if judgment, reason := controlapi.JudgeLoad(l.desired.getLatest(), l.name, load, false); judgment == controlapi.JudgmentReject {
+	if judgment, reason := controlapi.JudgeLoad(l.desired.getLatest(), l.name, load, nil, false); judgment == controlapi.JudgmentReject {
 		return fingerprint, errors.New(reason)
 	}
 	// A swap keeps the tokenizer and the template, so the probe needs neither text nor a chat.

@@ -188,6 +188,39 @@ func TestOneCorruptFreshStartCostsOneOtherRestart(t *testing.T) {
 	require.Empty(t, s.getRecord().GetBanReason())
 }
 
+func TestCorruptConfirmingStartDoesNotServe(t *testing.T) {
+	for _, workerCount := range []int{1, 2} {
+		s := newSettledSimulation(t, workerCount, func(event loadEvent) string {
+			if event.kind == kindStart && event.version == "v2" && event.loadIndex == 0 {
+				return "corrupt"
+			}
+			return ""
+		})
+		s.stageVersion("v2", 0)
+		s.runUntilServing("v2")
+		s.requireCorrectWorkers("v2", 1)
+		s.commitTarget()
+		s.settle()
+		s.requireCorrectWorkers("v2", workerCount)
+		require.Equal(t, 2, s.countLoads(kindStart, "v2"))
+		require.Empty(t, s.getRecord().GetBanReason())
+	}
+}
+
+func TestStartThatContradictsTheOnlyReferenceIsRepeated(t *testing.T) {
+	s := newSettledSimulation(t, 10, func(event loadEvent) string {
+		if event.kind == kindStart && event.version == "v2" && event.loadIndex == 0 {
+			return "corrupt"
+		}
+		return ""
+	})
+	s.stageVersion("v2", 0)
+	s.workers[0].restartProcess()
+	s.workers[0].desired = s.desired
+	s.runUntilServing("v2")
+	s.requireCorrectWorkers("v2", 1)
+}
+
 // runStarts starts one worker for each word of sequences, whose letters are the results of its starts. The last letter repeats.
 func runStarts(t *testing.T, sequences string, edit func(*simulation)) *simulation {
 	words := strings.Fields(sequences)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -304,10 +305,14 @@ func (s *simulation) beginLoad(event loadEvent, duration time.Duration) operatio
 	case hungResult:
 		return operation{s.elapsed + 10*startTime, lifecycle.Result{Err: errors.New("the load has timed out")}}
 	}
+	parameterDigest := []byte(event.version)
+	if strings.HasPrefix(result, "corrupt") {
+		parameterDigest = []byte(result)
+	}
 	if event.kind != kindSwap {
 		s.independentResults[[2]string{event.version, result}] = true
 	}
-	fingerprint := &controlv1.Fingerprint{ParameterDigest: []byte(event.version), DerivedDigest: []byte(result), Logprobs: []float32{-1}}
+	fingerprint := &controlv1.Fingerprint{ParameterDigest: parameterDigest, DerivedDigest: []byte(result), Logprobs: []float32{-1}}
 	return operation{s.elapsed + duration, lifecycle.Result{Scope: scope, Fingerprint: fingerprint, Duration: duration}}
 }
 

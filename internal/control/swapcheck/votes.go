@@ -24,6 +24,8 @@ const (
 	rankNone rank = iota
 	rankOneReference
 	rankOneStart
+	// rankOneMachine has a start and a swap on one machine.
+	rankOneMachine
 	// rankRepeated has won a tie of two machines, or was agreed before.
 	rankRepeated
 	// rankSwapped has an independent load, and a swap on another machine.
@@ -136,6 +138,8 @@ func (c *candidate) computeRank() rank {
 		return rankIndependent
 	case hasEnough(kindStart, kindReference, kindSwap):
 		return rankSwapped
+	case c.hasVote(kindStart) && c.hasVote(kindSwap):
+		return rankOneMachine
 	case c.hasVote(kindStart):
 		return rankOneStart
 	default:
@@ -263,7 +267,7 @@ func (t *tally) findScopeBan() string {
 			t.candidates[0].listMachines(kindStart)[0], controlapi.DescribeFingerprintDifference(t.candidates[0].fingerprint, t.candidates[1].fingerprint))
 	case t.isIrreproducible() && t.outlierCount >= minIrreproducibleCount:
 		return fmt.Sprintf("fresh starts of one version on %d workers differ from all others, so no swap can be confirmed", t.outlierCount)
-	case t.isAgreed && len(swaps) >= minMachineCount || t.workerCount == 1 && len(swaps) == 1:
+	case t.isAgreed && len(swaps) >= minMachineCount || t.workerCount == 1 && len(swaps) == 1 && slices.ContainsFunc(t.versionLoads, isServingStart):
 		source := "a reference engine"
 		if t.hasAcceptedVote(kindStart) {
 			source = "a fresh start"
@@ -274,3 +278,6 @@ func (t *tally) findScopeBan() string {
 		return ""
 	}
 }
+
+// isServingStart is false for a start that its worker doubts, and repeats.
+func isServingStart(load workerLoad) bool { return load.GetKind() == kindStart && load.isServing() }

@@ -46,7 +46,7 @@ func (m *Machine) Reconcile(now time.Time, goal Goal) []Effect {
 func (m *Machine) directLoadedEngine(now time.Time, goal Goal, engine *Engine) {
 	judgment, reason := controlapi.JudgmentServe, ""
 	if engine.Load != nil {
-		judgment, reason = controlapi.JudgeLoad(goal.Desired, m.config.Worker, engine.Load, engine.AcceptsStreams())
+		judgment, reason = controlapi.JudgeLoad(goal.Desired, m.config.Worker, engine.Load, m.log.loads, engine.AcceptsStreams())
 	}
 	isPlanned := goal.isPlanned(engine.Version)
 	shouldServe := isPlanned && judgment == controlapi.JudgmentServe
