@@ -1,6 +1,7 @@
 package shm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -103,7 +104,11 @@ func (f *mappedFile) Allocate(offset int64) error {
 	}
 	data := f.data[offset-offset%AllocationBytes:]
 	data = data[:min(len(data), AllocationBytes)]
-	if err := checkFreeMemory(os.DirFS("/"), int64(len(data)), f.groupBytes); err != nil {
+	var status unix.Statfs_t
+	if err := unix.Statfs(parentPath, &status); err != nil {
+		return fmt.Errorf("statfs %s: %w", parentPath, err)
+	}
+	if err := cmp.Or(checkFreeSpace(status, int64(len(data)), f.groupBytes), checkFreeMemory(os.DirFS("/"), int64(len(data)), f.groupBytes)); err != nil {
 		return err
 	}
 	allocateHugePages(data[:len(data)-len(data)%hugePageBytes])

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
 )
 
 // memoryPool is the machine's memory, or a cgroup's. availableBytes includes the page cache.
@@ -26,6 +27,20 @@ func checkFreeMemory(root fs.FS, neededBytes, groupBytes int64) error {
 			return fmt.Errorf("%w: %s has %s available, of which %s is reserved for engines",
 				ErrNoMemory, pool.name, humanize.Bytes(uint64(max(pool.availableBytes, 0))), humanize.Bytes(uint64(reserveBytes)))
 		}
+	}
+	return nil
+}
+
+// checkFreeSpace fails unless the tmpfs can hold groupBytes at all, and has neededBytes beyond a reserve.
+// An engine's ranks communicate through the same tmpfs, and crash if it is full.
+func checkFreeSpace(status unix.Statfs_t, neededBytes, groupBytes int64) error {
+	const minReserveBytes = 1 << 30
+	totalBytes, freeBytes := int64(status.Blocks)*status.Bsize, int64(status.Bavail)*status.Bsize
+	reserveBytes := min(max(totalBytes/20, minReserveBytes), totalBytes/2)
+	// A tmpfs without a size limit reports no blocks.
+	if totalBytes > 0 && min(totalBytes-groupBytes, freeBytes-neededBytes) < reserveBytes {
+		return fmt.Errorf("%w: the files need %s, and %s has %s of %s free, of which %s is reserved for engines", ErrNoMemory, humanize.Bytes(uint64(groupBytes)),
+			parentPath, humanize.Bytes(uint64(freeBytes)), humanize.Bytes(uint64(totalBytes)), humanize.Bytes(uint64(reserveBytes)))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 const ownerVariable = "GULMORA_TEST_SHM_OWNER"
@@ -73,6 +74,15 @@ func TestSystemdUnitRemovesTheDirectories(t *testing.T) {
 	unit, err := os.ReadFile("../../../deploy/gulmora@.service")
 	require.NoError(t, err)
 	require.Contains(t, string(unit), filepath.Join(parentPath, namePrefix+"%i-*"))
+}
+
+func TestAllocationLeavesAReserveInTheTmpfs(t *testing.T) {
+	const gibibyte = 1 << 30
+	status := unix.Statfs_t{Bsize: gibibyte, Blocks: 100, Bavail: 6}
+	require.NoError(t, checkFreeSpace(status, gibibyte, 95*gibibyte))
+	require.ErrorIs(t, checkFreeSpace(status, gibibyte+1, 2*gibibyte), ErrNoMemory)
+	require.ErrorIs(t, checkFreeSpace(status, 1, 96*gibibyte), ErrNoMemory)
+	require.NoError(t, checkFreeSpace(unix.Statfs_t{Bsize: 4096}, gibibyte, gibibyte))
 }
 
 func TestAllocationLeavesAReserveInEachPool(t *testing.T) {
