@@ -8,7 +8,7 @@
 //	Dispatcher, spillSession → Stream → scheduler → workerPool, peerPool, wait queue → upstream
 //	upstream's link → receiver → Stream → response → Sink
 //
-// The connector, the monitor and the drainer drive those types, which know none of the three.
+// The connector, the monitor, the drainer and publishClaims drive those types, which know none of them.
 // The decisions that need no I/O are in packages balance, pacing, prefill, retry, spill, suspect and waitqueue.
 //
 // A stream has no goroutine. Each upstream's receiver buffers tokens in their
@@ -64,6 +64,7 @@
 //   - A link that queues for over spill.MaxQueueingDelay gets resumptions, but no new requests or migrations.
 //   - For 4 s after all links of a path did so, a link gets a new request only once it has begun to send its others.
 //   - A request that a link has not begun to send within backlogTimeout returns to the wait queue as a retry.
+//   - A spilled stream's worker sends at most spillWindowSize bytes more than the link has written.
 //   - Requests leave a silent link after peerSilenceTimeout. If the whole path is silent,
 //     streams without a token leave after unresponsiveTimeout.
 //
@@ -76,6 +77,9 @@
 // A body that an upstream has no memory for waits in a queue of its API key, which delays no other request.
 // A request is admitted under the lease again when it leaves the queue. A worker's refusal that
 // takes over unresponsiveTimeout counts as a failed attempt, so the request may then wait for Config.ResumeTimeout.
+//
+// The workers own their slots. A router sends each a claim for the queued requests and the leading drain's streams that it
+// could serve, and starts attempts within the credit that it returns. Package slotcredit has the rules.
 //
 // During a rollout, a request also waits while every worker exceeds balance.MaxStartBacklog,
 // for up to half of its timeout, so that it can take a worker that finishes loading later, or one of another site. Peers then
