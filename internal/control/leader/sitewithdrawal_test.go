@@ -23,8 +23,8 @@ func (f *fleet) listWithdrawnSites() []string {
 	return f.GetState().GetDesiredState().GetWithdrawnSites()
 }
 
-func (f *fleet) hasLease(siteIndex int) bool {
-	return f.sites[siteIndex].holder.GetLease().GetRemaining(f.now) > 0
+func (f *fleet) hasDegradedSiteLease() bool {
+	return f.sites[1].holder.GetLease().GetRemaining(f.now) > 0
 }
 
 func (f *fleet) runUntilWithdrawn() time.Duration {
@@ -36,7 +36,7 @@ func (f *fleet) withdrawUnreachableSite() {
 	f.sites[1].isPartitioned = true
 	f.execute(startV2WithWithdrawal)
 	f.runUntilWithdrawn()
-	require.True(f.t, f.hasLease(1))
+	require.True(f.t, f.hasDegradedSiteLease())
 }
 
 func TestBlockingSiteIsWithdrawnAndReadmitted(t *testing.T) {
@@ -48,7 +48,7 @@ func TestBlockingSiteIsWithdrawnAndReadmitted(t *testing.T) {
 			f.execute(command)
 			require.InDelta(t, 3.4, f.runUntilState("active").Seconds(), 0.4)
 			status := f.getStatus()
-			require.False(t, f.hasLease(1))
+			require.False(t, f.hasDegradedSiteLease())
 			require.True(t, status.GetSites()[1].GetWithdrawn())
 			require.False(t, status.GetSites()[1].GetLive())
 			require.Len(t, status.GetRollout().GetShares(), siteCount-1)
@@ -68,7 +68,7 @@ func TestStallNamesTheFlagThatResolvesIt(t *testing.T) {
 		f.execute(command)
 		f.runUntilState("stalled")
 		require.Contains(t, f.getStatus().GetRollout().GetReason(), "`gulmora rollout promote --withdraw-sites`")
-		require.True(t, f.hasLease(1))
+		require.True(t, f.hasDegradedSiteLease())
 		f.execute("promote_rollout {withdraw_sites: true}")
 		require.Less(t, f.runUntilState("active"), time.Second)
 	}
@@ -79,7 +79,7 @@ func TestCommitWaitsForTheLeaseOfAWithdrawnSite(t *testing.T) {
 	f.withdrawUnreachableSite()
 	require.Contains(t, f.getStatus().GetRollout().GetReason(), "s1 is withdrawn")
 	f.runUntil(func(rollout *controlv1.Rollout) bool { return rollout.GetEpoch() != 0 })
-	require.False(t, f.hasLease(1))
+	require.False(t, f.hasDegradedSiteLease())
 }
 
 func TestWithdrawalSurvivesAChangeOfLeader(t *testing.T) {
@@ -90,7 +90,7 @@ func TestWithdrawalSurvivesAChangeOfLeader(t *testing.T) {
 	require.Less(t, f.runUntilState("active"), 2*time.Second)
 	f.electLeader()
 	f.runFor(3 * time.Second)
-	require.True(t, f.hasLease(1))
+	require.True(t, f.hasDegradedSiteLease())
 }
 
 func TestSiteIsReadmittedOnceNoWaveIsDue(t *testing.T) {
@@ -101,7 +101,7 @@ func TestSiteIsReadmittedOnceNoWaveIsDue(t *testing.T) {
 		f.sites[1].isPartitioned = false
 		f.runFor(time.Second)
 		require.Empty(t, f.listWithdrawnSites(), command)
-		require.True(t, f.hasLease(1), command)
+		require.True(t, f.hasDegradedSiteLease(), command)
 	}
 }
 
@@ -112,7 +112,7 @@ func TestSiteIsReadmittedIfTheOthersCannotCommit(t *testing.T) {
 	f.sites[1].isPartitioned, f.sites[2].isPartitioned, f.sites[3].isPartitioned = false, true, true
 	f.runFor(12 * time.Second)
 	require.Empty(t, f.listWithdrawnSites())
-	require.True(t, f.hasLease(1))
+	require.True(t, f.hasDegradedSiteLease())
 }
 
 func TestNoSiteIsWithdrawnUnlessTheOthersCanServeAlone(t *testing.T) {
