@@ -75,7 +75,7 @@ func (h *Holder) newCoverage(workers []*controlv1.WorkerReport) *controlv1.Worke
 // addWorkers sends the changes since the list that the leader has confirmed, so that any request may be lost.
 func (h *Holder) addWorkers(now clock.Reading, request *controlv1.RenewRequest, workers []*controlv1.WorkerReport, isCompressible bool) {
 	encoder := &h.reports
-	// Incarnations are random, so their lists have distinct IDs.
+	// A leader of cluster version 5 also confirms an earlier incarnation's ID, which the random offset keeps distinct.
 	list := workerdelta.List{ID: max(uint64(h.incarnation)+h.sequence, 1), Workers: workers}
 	var delta *controlv1.WorkerDelta
 	if encoder.hasBase && !h.isRecovering {

@@ -150,6 +150,9 @@ func (l *leader) checkOtherWitnesses(router string, view *routerView, now clock.
 func (l *leader) hasLostWave(now clock.Instant) bool {
 	desired := l.state.GetDesiredState()
 	for router, view := range l.routers {
+		if len(view.history.divergentNodes) == 0 {
+			continue
+		}
 		var witnesses []string
 		for name, found := range view.history.divergentNodes {
 			order := cmp.Or(cmp.Compare(found.position.GetEpoch(), desired.GetEpoch()), cmp.Compare(found.position.GetWaveIndex(), desired.GetWaveIndex()))

@@ -74,8 +74,11 @@ func (s step) proposeRenewals() {
 		entry:    &controlv1.Entry{Operation: &controlv1.Entry_RenewLeases{RenewLeases: batch}},
 		onFailed: func(err error) { failRenewals(renewals, err) },
 		onApplied: func(outcome outcome) {
+			longestRoundTrip := durationpb.New(s.getLongestRoundTrip(s.readClock()))
 			for _, renewal := range renewals {
-				renewal.reply(s.newRenewResponse(renewal, outcome.index, ttl), nil)
+				response := s.newRenewResponse(renewal, outcome.index, ttl)
+				response.LongestRoundTrip = longestRoundTrip
+				renewal.reply(response, nil)
 			}
 		},
 	})
@@ -103,11 +106,10 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 	renewal, now := queued.request.GetRenewal(), l.readClock()
 	site := controlapi.FindMember(l.getRegistry(), renewal.GetRouter()).GetSite()
 	response := &controlv1.RenewResponse{
-		Incarnation:      renewal.GetIncarnation(),
-		Sequence:         renewal.GetSequence(),
-		LogIndex:         index,
-		ProcessingTime:   durationpb.New(now.Sub(queued.receivedAt.Boot)),
-		LongestRoundTrip: durationpb.New(l.getLongestRoundTrip(now)),
+		Incarnation:    renewal.GetIncarnation(),
+		Sequence:       renewal.GetSequence(),
+		LogIndex:       index,
+		ProcessingTime: durationpb.New(now.Sub(queued.receivedAt.Boot)),
 	}
 	if stateIndex := queued.request.GetStateIndex(); !l.state.IsRecovering() && l.state.GetDesiredState().GetLogIndex() == stateIndex {
 		response.DesiredState = &controlv1.DesiredState{LogIndex: stateIndex}

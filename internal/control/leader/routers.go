@@ -56,6 +56,9 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	} else if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
 		view.firstReceivedAt = queued.receivedAt.Boot
 	}
+	if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
+		view.lists = nil // Their IDs are unique only within an incarnation.
+	}
 	view.renewal, view.receivedAt = renewal, queued.receivedAt.Boot
 	if report := queued.request.GetReport(); report != nil {
 		view.report = report

@@ -112,7 +112,7 @@ func (l *leader) assignReporter(view *routerView, response *controlv1.RenewRespo
 		return view.coverage.GetOmitsWorkers() || other.hasOwnWorkers() && order < 0
 	}) == nil
 	response.OmitWorkers = !view.isReporter
-	if view.hasOwnWorkers() {
+	if view.hasOwnWorkers() && view.renewal.GetIncarnation() == response.GetIncarnation() {
 		response.WorkersId = view.lists[len(view.lists)-1].ID
 	}
 }

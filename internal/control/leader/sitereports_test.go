@@ -93,3 +93,16 @@ func TestNewLeaderGetsOneReportForEachSite(t *testing.T) {
 		require.Len(t, f.listReporters(func() { f.runCutover(startV2) }), 1)
 	}
 }
+
+func TestDeltaNeverAppliesToAnotherIncarnationsList(t *testing.T) {
+	f := newFleet(t, true)
+	f.sites[0].isPartitioned = true
+	renew := func(incarnation uint64, request *controlv1.RenewRequest) (confirmedID uint64) {
+		request.Renewal = &controlv1.Renewal{Router: "s0-router", Incarnation: incarnation, Sequence: 1, ClusterVersion: core.LatestClusterVersion}
+		f.Renew(request, func(response *controlv1.RenewResponse, _ error) { confirmedID = response.GetWorkersId() })
+		f.runFor(time.Second)
+		return confirmedID
+	}
+	require.EqualValues(t, 7, renew(2, &controlv1.RenewRequest{WorkersId: 7, Report: f.sites[0].sampleReport()}))
+	require.Zero(t, renew(3, &controlv1.RenewRequest{WorkerDelta: &controlv1.WorkerDelta{Id: 8, BaseId: 7}}))
+}

@@ -32,6 +32,9 @@ func (a *checkedApplication) Renew(request *controlv1.RenewRequest, reply func(*
 	received := a.renewals[renewal.GetRouter()]
 	known := received.request.GetRenewal()
 	if a.node.leadership.IsLeader && (renewal.GetIncarnation() != known.GetIncarnation() || renewal.GetSequence() > known.GetSequence()) {
+		if renewal.GetIncarnation() != known.GetIncarnation() {
+			received.lists = nil
+		}
 		received.request, received.receivedAt, received.load = request, a.node.Now().Boot, cmp.Or(request.GetReport().GetLoad(), received.load)
 		a.updateWorkers(&received)
 		a.renewals[renewal.GetRouter()] = received
