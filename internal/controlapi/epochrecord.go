@@ -116,9 +116,11 @@ func ListRecordHolders(registry *controlv1.Registry) []core.Member {
 	return ListMembers(registry, core.RoleRouter, core.RoleWorker)
 }
 
-// CopyEpochRecord returns a deep copy, which is empty if record is nil.
+// CopyEpochRecord returns a copy, which is empty if record is nil. It shares only the registry, which is replaced and never modified.
 func CopyEpochRecord(record *controlv1.EpochRecord) *controlv1.EpochRecord {
-	copied := &controlv1.EpochRecord{}
-	proto.Merge(copied, record)
+	copied := CloneShallow(record)
+	copied.Registry = nil
+	copied = proto.CloneOf(copied)
+	copied.Registry = record.GetRegistry()
 	return copied
 }

@@ -33,9 +33,10 @@ func (n *Node) loadControls() (err error) {
 
 // storeControls keeps controlsFile equal to the registry until ctx ends, and then returns nil.
 func (n *Node) storeControls(ctx context.Context) error {
+	registered := controlapi.MemberCache{Roles: []core.Role{core.RoleControl}}
 	written := n.storedControls
 	n.registryChanged.Serve(ctx, time.Minute, func() error {
-		controls := controlapi.ListMembers(n.registry.Load(), core.RoleControl)
+		controls := registered.List(n.registry.Load())
 		if !n.Credentials.IsJoined() || slices.Equal(controls, written) {
 			return nil
 		}

@@ -42,6 +42,7 @@ type stager struct {
 
 	// The remaining fields are owned by run's goroutine.
 	applied *controlv1.DesiredState
+	members controlapi.MemberCache
 	// appliedDigests is the last list that the relay got.
 	appliedDigests []core.Digest
 	// retained is the last list of digests to keep, most recently named first.
@@ -84,7 +85,7 @@ func (s *stager) directRelay(order *stagingOrder) {
 	}
 	s.applied, s.appliedDigests = order.desired, digests
 	s.transfers.SetDesiredState(relay.DesiredState{
-		Members:            controlapi.ListMembers(order.desired.Registry),
+		Members:            s.members.List(order.desired.Registry),
 		Digests:            digests,
 		ExpectedBytes:      controlapi.GetNewestVersion(order.desired).GetSizeBytes(),
 		SiteBandwidthLimit: units.Bandwidth(order.desired.SiteBandwidthLimit),

@@ -14,6 +14,7 @@ package leader
 
 import (
 	"log/slog"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -44,6 +45,7 @@ type Coordinator struct {
 	state      *state.State
 	leadership consensus.Leadership
 	voters     []core.NodeName
+	controls   controlapi.MemberCache
 	siteStates map[siteStateKey]*controlv1.DesiredState
 	// servedGroups is by router name.
 	servedGroups         map[string]servedGroup
@@ -90,6 +92,7 @@ func New(options Options) *Coordinator {
 		config:          options.Config,
 		state:           state.NewState(),
 		binaries:        map[core.NodeName]binaryReport{options.Name: {Binary: core.GetBinary()}},
+		controls:        controlapi.MemberCache{Roles: []core.Role{core.RoleControl}},
 		grantAppendedAt: map[holderKey]clock.Instant{},
 		siteStates:      map[siteStateKey]*controlv1.DesiredState{},
 		servedGroups:    map[string]servedGroup{},
@@ -217,7 +220,7 @@ func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
 
 // ListControlMembers implements consensus.Application.
 func (c *Coordinator) ListControlMembers() []core.Member {
-	return controlapi.ListMembers(c.getRegistry(), core.RoleControl)
+	return slices.Clone(c.controls.List(c.getRegistry()))
 }
 
 // SummarizeHistory implements consensus.Application.

@@ -3,6 +3,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -32,7 +33,7 @@ const (
 
 // DesiredState is what a node is asked to fetch and seed.
 type DesiredState struct {
-	// Members is the whole fleet.
+	// Members is the whole fleet. The service keeps the slice, so the caller must not modify it.
 	Members []core.Member
 	// Digests are the versions, the most urgent first. Zero and repeated digests are ignored.
 	Digests []core.Digest
@@ -64,8 +65,8 @@ type Service struct {
 	// decoderSlots has an element for each block that is being decoded.
 	decoderSlots chan struct{}
 	bases        atomic.Pointer[[]core.Digest]
-	// registeredNames is the set of nodes that may fetch. It is nil before the first desired state.
-	registeredNames atomic.Pointer[map[core.NodeName]bool]
+	// members is the nodes that may fetch. It is nil before the first desired state.
+	members atomic.Pointer[[]core.Member]
 	// blocksBeingWritten is a set of storedBlock.
 	blocksBeingWritten sync.Map
 
@@ -115,19 +116,25 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 // SetDesiredState replaces the desired state. It does not block.
 // A node that is not among state.Members fetches nothing, and no member serves it.
 func (s *Service) SetDesiredState(state DesiredState) {
-	state.Members, state.Digests = slices.Clone(state.Members), slices.Clone(state.Digests)
-	isRegistered := make(map[core.NodeName]bool, len(state.Members))
-	for _, member := range state.Members {
-		isRegistered[member.Name] = true
-	}
-	s.registeredNames.Store(&isRegistered)
-	if !isRegistered[s.name] {
+	state.Digests = slices.Clone(state.Digests)
+	s.members.Store(new(state.Members))
+	if !s.isRegistered(s.name) {
 		state.Members = []core.Member{{Name: s.name, Role: s.role, Site: s.site}}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextState = &state
 	s.tickRequested.Notify()
+}
+
+// isRegistered is true for every name before the first desired state. It is fast for members that are sorted by name.
+func (s *Service) isRegistered(name core.NodeName) bool {
+	members := s.members.Load()
+	if members == nil {
+		return true
+	}
+	_, found := slices.BinarySearchFunc(*members, name, func(member core.Member, name core.NodeName) int { return cmp.Compare(member.Name, name) })
+	return found || slices.ContainsFunc(*members, func(member core.Member) bool { return member.Name == name })
 }
 
 // Run transfers versions until ctx ends, and then returns nil.

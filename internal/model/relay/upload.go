@@ -62,7 +62,7 @@ func (s *Service) receiveFromSubscriber(reader *messageReader, subscriber schedu
 	if err != nil {
 		return err
 	}
-	if names := s.registeredNames.Load(); names != nil && !(*names)[subscriber.Name] {
+	if !s.isRegistered(subscriber.Name) {
 		return fmt.Errorf("node %s is not registered", subscriber.Name)
 	}
 	if reject, isReject := message.(scheduler.Reject); isReject {

@@ -171,7 +171,7 @@ func newTopology(self *core.Member, members []core.Member) *topology {
 	}
 	if self.Role == core.RoleOrigin {
 		// This mixes the sites in each batch of a search.
-		slices.SortFunc(result.workers, CompareRank)
+		sortByRank(result.workers)
 	}
 	result.rank = slices.IndexFunc(result.local.workers, isSelf)
 	return result
@@ -221,18 +221,41 @@ func groupBySite(members []core.Member) map[core.SiteName]*site {
 		}
 	}
 	for _, current := range sites {
-		slices.SortFunc(current.workers, CompareRank)
-		slices.SortFunc(current.origins, CompareRank)
+		sortByRank(current.workers)
+		sortByRank(current.origins)
 	}
 	return sites
 }
 
 // CompareRank orders the workers of a site. While they are healthy, the first ones own the stripes.
-func CompareRank(a, b *core.Member) int {
-	return cmp.Or(
-		cmp.Compare(xxhash.Sum64String(string(a.Name)), xxhash.Sum64String(string(b.Name))),
-		cmp.Compare(a.Name, b.Name),
-	)
+func CompareRank(a, b *core.Member) int { return rankMember(a).compare(rankMember(b)) }
+
+type rankedMember struct {
+	hash   uint64
+	member *core.Member
+}
+
+func rankMember(member *core.Member) rankedMember {
+	return rankedMember{xxhash.Sum64String(string(member.Name)), member}
+}
+
+func (r rankedMember) compare(other rankedMember) int {
+	if r.hash != other.hash {
+		return cmp.Compare(r.hash, other.hash)
+	}
+	return cmp.Compare(r.member.Name, other.member.Name)
+}
+
+// sortByRank hashes each name once, because every node sorts every site at each change of the membership.
+func sortByRank(members []*core.Member) {
+	ranked := make([]rankedMember, len(members))
+	for index, member := range members {
+		ranked[index] = rankMember(member)
+	}
+	slices.SortFunc(ranked, rankedMember.compare)
+	for index := range ranked {
+		members[index] = ranked[index].member
+	}
 }
 
 func (t *topology) isInRelayGroup() bool { return t.rank >= 0 && t.rank < len(t.local.getRelayGroup()) }
