@@ -1,0 +1,50 @@
+# Registry deltas
+
+## Problem
+
+Each router encoded the whole registry for each of its workers while it held the dispatch lock, and each control node did so for each router.
+With 6,000 entries and 200 workers, a change each second raised the p99 first token from 59 ms to 4.9 s. The target is a rise of 20 ms.
+
+## Options
+
+| Option | For one changed entry | Result |
+| --- | --- | --- |
+| Encode once, outside the lock | 444 kB for each worker from each router, and 4.8 ms at the router | Kept for workers of 4536d6f7. Each still decodes one copy for each router. |
+| **Deltas** | 170 bytes, and 3.5 ms at the router if it must compare every entry | Chosen, also from control nodes to routers and origins |
+| Only the local site and the remote relay groups | A quarter of the entries (calculated) | Not built. The relay admits any registered node, and searches all workers for a version that the origins have lost. |
+| One registry on a worker, with deltas from any router | | Wrong. Routers skip different changes, and a delta from 5 to 7 omits an entry that changed at 6 and changed back. Each link has its own base, and links at the same state share it. |
+
+The first two rows are `go test ./internal/router/statefeed -run '^$' -bench Publish`.
+
+A control node keeps its last 16 registries, so that a renewal which crosses a change gets a delta too. It forgets them at a recovery or a snapshot, after which an index can name other content.
+
+## Measurements
+
+```sh
+go test ./test/scale -run '^$' -bench RegistryChanges -benchtime 1x -workers 20 -routers 2 -phase 14s -executable BINARY
+```
+
+One site of 20 workers and 2 routers runs in a registry of 5,800 more, with 3 control nodes and 500 requests/s. **All 27 nodes share 3 cores** of an AMD EPYC VM.
+The first token's 50 ms are simulated. Old and new ran alternately. No request failed, and no promise was broken. The figures are the p99 first token in ms.
+
+| Binary | Runs | No change | A drain or undrain each second | An addition or removal each second |
+| --- | --- | --- | --- | --- |
+| 4536d6f7 | 5 | 58-61 | 295-415 | 373-504 |
+| Deltas alone | 3 | 58-60 | 115-130 | 169-198 |
+| Deltas, and less work on each node | 2 | 58-61 | 96-99 | 137-138 |
+
+The rise is 38 ms for drains and 76-80 ms for additions and removals, so **this setup misses the target**. The benchmark's default of 200 workers and 10 routers, which needs 32 cores, has not been run.
+
+## Wrong guesses
+
+- **That the lock was the whole cost.** With deltas alone, each worker still decoded, copied and indexed all members at every desired state, and sorted every site with two hashes for each comparison.
+  The leader scanned the registry at each Raft tick. `controlapi.MemberCache` now compares pointers, which deltas preserve.
+- **That log index 0 names no registry.** An empty control node had recorded one under it, and sent a delta to a router that had none. Two existing tests found that.
+
+## What remains
+
+No step holds the dispatch lock for an encoding. Profiles show about 10 ms for each change on a router, mostly for its epoch record, and 13 ms on a control node, which copies and compares the registry.
+A worker needs under 1 ms for a drain, and 7 ms for a change of the membership, from which it rebuilds the relay's topology. On shared cores these add up at one instant, which probably explains the rise;
+a fleet with a machine for each node was not measured. The next steps are to rank only the site that changed, and to copy only the edited entries in `editRegistry`.
+
+A worker also gets the whole registry from each router when their link opens.
