@@ -148,3 +148,21 @@ func TestChatsDoNotTakeTheDefaultLimitOfCompletions(t *testing.T) {
 		require.Equal(t, 16, attempt.getMaxTokens(parseClientBody([]byte(`{"max_tokens":null}`)), 1))
 	}
 }
+
+func TestResponsesOnLlamaKeepTheLowerOfTheServersDefaultAndTheFleetsLimit(t *testing.T) {
+	t.Parallel()
+	server := loadRealServer(t, withArguments(enginetest.GetLlamaServer(t), "--n-predict", "6", "--temp", "0"))
+	for _, test := range []struct {
+		members                    string
+		maxTokens, limit, expected uint32
+	}{
+		{"", 0, 100, 6}, {`,"max_output_tokens":null`, 0, 100, 6}, {"", 0, 4, 4}, {`,"max_output_tokens":9`, 9, 100, 9},
+	} {
+		for _, isStreamed := range []bool{false, true} {
+			_, end := runStream(t, server, &workerv1.Request{
+				Endpoint: workerv1.Endpoint_ENDPOINT_RESPONSES, Body: []byte(`{"input":"m1w3"` + test.members + `}`), IsStreamed: isStreamed, MaxTokens: test.maxTokens, TokenLimit: test.limit,
+			})
+			require.Equal(t, test.expected, end.CompletionTokenCount, "%+v, streamed: %t, %v", test, isStreamed, end)
+		}
+	}
+}

@@ -113,7 +113,7 @@ func (c *call) getEngineLimit(body clientBody) uint32 {
 		return assumedContextLength
 	}
 	switch {
-	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES: // vLLM ignores its default there.
+	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES && c.model.Owner != llamaOwner: // vLLM ignores its default there. llama-server converts the body to a chat.
 		return c.model.ContextLength
 	case c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && !body.members["max_tokens"].Exists() && c.model.ContextLength > 0:
 		return min(defaultCompletionTokens, c.model.ContextLength)
