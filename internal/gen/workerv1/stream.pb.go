@@ -289,9 +289,11 @@ type Request struct {
 	// To a worker only: its next frame confirms that the request has arrived.
 	NeedsReceipt bool `protobuf:"varint,63,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
 	// The bytes of output that the receiver may send before the sender extends that window. 0 is no limit.
-	OutputWindow  uint32 `protobuf:"varint,100,opt,name=output_window,json=outputWindow,proto3" json:"output_window,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutputWindow uint32 `protobuf:"varint,100,opt,name=output_window,json=outputWindow,proto3" json:"output_window,omitempty"`
+	// The request has few attempts left, so a worker does not take it out of the queue of a stalled engine.
+	KeepsQueuePosition bool `protobuf:"varint,110,opt,name=keeps_queue_position,json=keepsQueuePosition,proto3" json:"keeps_queue_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -539,6 +541,13 @@ func (x *Request) GetOutputWindow() uint32 {
 		return x.OutputWindow
 	}
 	return 0
+}
+
+func (x *Request) GetKeepsQueuePosition() bool {
+	if x != nil {
+		return x.KeepsQueuePosition
+	}
+	return false
 }
 
 // Accept labels a spilled stream before its first token. Workers do not send it.
@@ -1018,7 +1027,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xcc\b\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xfe\b\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -1063,7 +1072,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x13queued_milliseconds\x18= \x01(\rR\x12queuedMilliseconds\x12\x1b\n" +
 	"\tmay_relay\x18> \x01(\bR\bmayRelay\x12#\n" +
 	"\rneeds_receipt\x18? \x01(\bR\fneedsReceipt\x12#\n" +
-	"\routput_window\x18d \x01(\rR\foutputWindowJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
+	"\routput_window\x18d \x01(\rR\foutputWindow\x120\n" +
+	"\x14keeps_queue_position\x18n \x01(\bR\x12keepsQueuePositionJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

@@ -115,6 +115,6 @@
 //   - An answer clears a suspect, as do suspect.ClearingTokenCount tokens after a resumption,
 //     and the quarantine of another suspect of its crash.
 //   - A suspect waits for isolation, youngest first: for an engine on which no other suspect would reach the age of its own crash
-//     at the same time. Streams resume at once after their first crash. trialWaitTimeout bounds all waits.
+//     at the same time. Streams resume at once after their first crash. trialWaitTimeout bounds all waits but those for stalls.
 //   - The worker tells whether a crash has one likely cause. Otherwise it quarantines no request, and its suspects wait longer for isolation.
 package dispatch

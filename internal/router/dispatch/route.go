@@ -15,7 +15,8 @@ import (
 	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
 
-// trialWaitTimeout bounds a suspect's wait for isolation, or for another copy's trial.
+// trialWaitTimeout bounds a suspect's wait for isolation, or for another copy's trial. It does not run
+// while only stalls count against the body: a full KV cache causes those, and they end or are confirmed.
 const trialWaitTimeout = 30 * time.Second
 
 // retryState is the state of a stream's search for an upstream that serves it. A token resets it.
@@ -153,6 +154,9 @@ func (s *Stream) checkSuspicion(now time.Time) (mayRun bool) {
 	s.request.CrashCount, s.request.CrashAgeMilliseconds = uint32(evidence.CrashCount), uint32(evidence.CrashAge.Milliseconds())
 	s.retry.isolationEndsAt = now.Add(evidence.GetIsolationTimeout(s.response.isPinned()) - s.retry.budget.GetWaitDuration(now))
 	s.request.NeedsIsolation = now.Before(s.retry.isolationEndsAt)
+	if verdict == suspect.TrialPending && s.trial.HasOnlyStalls(now) {
+		s.retry.budget.Renew(now)
+	}
 	if verdict != suspect.Unsuspected {
 		s.retry.budget.RaiseTimeout(now, trialWaitTimeout)
 	}
@@ -294,6 +298,7 @@ func (s *Stream) sendRequest(assigned *attempt, reserve []openaiwire.Output, isM
 	if assigned.isTransfer {
 		request.QueuedMilliseconds = uint32(time.Since(s.retry.budget.GetStartTime()).Milliseconds())
 	}
+	request.KeepsQueuePosition = s.retry.budget.IsHalfSpent() || s.isFromPeer && request.GetKeepsQueuePosition()
 	request.OutputWindow = s.getOutputWindow(target)
 	assigned.hasWindow = request.OutputWindow > 0
 	s.services.metrics.countAttempt(target.isPeer(), isPinned)

@@ -81,5 +81,8 @@ func (b *Budget) RecordFailure(now time.Time, cause Cause) {
 // HasFailed reports whether any failure was recorded.
 func (b *Budget) HasFailed() bool { return b.failureCount > 0 }
 
+// IsHalfSpent reports whether the remaining attempts must be kept for failures, and not be spent to leave a slow queue.
+func (b *Budget) IsHalfSpent() bool { return b.failureCount >= maxFailureCount/2 }
+
 // IsExhausted reports whether the request may have no further attempt.
 func (b *Budget) IsExhausted() bool { return b.failureCount >= maxFailureCount }

@@ -124,6 +124,13 @@ func (t *Table) hasLowerClaim(request Fingerprint, claimID uint64, now time.Time
 	return found != nil && found.lowestClaimID < claimID
 }
 
+func (t *Table) hasOnlyStalls(request Fingerprint, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found := t.findRecordLocked(request, now)
+	return found != nil && !slices.ContainsFunc(found.failures, func(listed failure) bool { return listed.isConfirmed })
+}
+
 // Evidence summarizes what counts against a request. The zero value is that of an unsuspected one.
 type Evidence struct {
 	// CrashCount includes stalls.

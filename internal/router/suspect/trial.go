@@ -80,6 +80,9 @@ func (t *Trial) GetEvidence(now time.Time) Evidence {
 	return t.table.GetEvidence(t.fingerprint, now)
 }
 
+// HasOnlyStalls reports whether the request of the latest Admit is a suspect without a crash or a confirmed hang.
+func (t *Trial) HasOnlyStalls(now time.Time) bool { return t.table.hasOnlyStalls(t.fingerprint, now) }
+
 // GetIsolationTimeout returns how long an attempt must wait for an engine on which a crash can be no other suspect's.
 func (e Evidence) GetIsolationTimeout(isResumption bool) time.Duration {
 	switch {

@@ -229,3 +229,14 @@ func TestStreamBehindLongUnstreamedResponsesRestartsNoEngine(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestThatKeepsItsQueuePositionWaitsForAFullKVCache(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f := startFixture(t, &stubServer{silence: 40 * time.Second, usesCPU: true})
+		f.sendRequest(t.Context(), &workerv1.Request{})
+		time.Sleep(3 * time.Second)
+		evicted, kept := f.sendRequest(t.Context(), &workerv1.Request{}), f.sendRequest(t.Context(), &workerv1.Request{KeepsQueuePosition: true})
+		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_UNAVAILABLE, (<-evicted).ErrorCode)
+		require.Zero(t, (<-kept).ErrorCode)
+	})
+}

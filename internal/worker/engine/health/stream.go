@@ -15,12 +15,13 @@ import (
 //
 // A request that is queued behind an unanswered probe cannot be the long prefill
 // that blocks it. If the engine stalls before that request has output, it ends
-// as unavailable, so that its router tries another worker.
+// as unavailable, so that its router tries another worker. Engines whose KV caches
+// are full stall in the same way, so routers bound that with KeepsQueuePosition.
 func (m *Monitor) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
 	observed := &observedSink{Sink: sink, monitor: m, clientCtx: ctx, isStreamed: request.GetIsStreamed(), probeAhead: m.probe.Load()}
 	observed.addToOpenCounts(1)
 	m.hasDemand.Store(true)
-	if ahead := observed.probeAhead; ahead != nil && ahead.untilStall.Err() == nil {
+	if ahead := observed.probeAhead; ahead != nil && ahead.untilStall.Err() == nil && !request.GetKeepsQueuePosition() {
 		ctx, observed.cancel = context.WithCancel(ctx)
 		observed.stopEviction = context.AfterFunc(ahead.untilStall, func() {
 			observed.isEvicted.Store(true)
