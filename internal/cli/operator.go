@@ -38,6 +38,7 @@ func withControlDialer(run func(command *cobra.Command, dialer *transport.Dialer
 			return err
 		}
 		defer dialer.Close()
+		cluster.ResolveAddresses(command.Context())
 		return run(command, dialer, cluster.MembersWithRole(core.RoleControl), arguments)
 	}
 }
@@ -55,9 +56,10 @@ func completeNames[Named interface{ GetName() string }](list func(*controlv1.Sta
 		if len(arguments) > 0 {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}
-		_ = withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
-			ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
-			defer cancel()
+		ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
+		defer cancel()
+		command.SetContext(ctx)
+		_ = withControlClient(func(_ *cobra.Command, client *client.Client, _ []string) error {
 			status, err := client.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
 			for _, named := range list(status) {
 				names = append(names, named.GetName())

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/net/resolver"
 )
 
 // minHealthCheckTimeout leaves time for a handshake over a wide-area link.
@@ -113,7 +114,8 @@ func newEndpoint(rawURL string, tlsConfig *tls.Config, usesHTTP2 bool) (*endpoin
 
 // runHealthChecks polls /readyz until ctx ends. An interval of 0 disables it.
 func (e *endpoint) runHealthChecks(ctx context.Context, interval time.Duration) {
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: e.tlsConfig}, Timeout: max(interval, minHealthCheckTimeout)}
+	transport := &http.Transport{DialContext: resolver.Default.NewDialFunc(&net.Dialer{}), TLSClientConfig: e.tlsConfig}
+	client := &http.Client{Transport: transport, Timeout: max(interval, minHealthCheckTimeout)}
 	defer client.CloseIdleConnections()
 	for interval > 0 {
 		_ = backoff.Sleep(ctx, interval) // The check fails at once after ctx has ended.

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/net/resolver"
 )
 
 const (
@@ -58,7 +60,7 @@ func (p *http1Pool) openExchange(ctx context.Context, timeout time.Duration) (ex
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	raw, err := p.dialer.DialContext(ctx, "tcp", p.address)
+	raw, err := resolver.Default.Dial(ctx, p.dialer, p.address)
 	if err != nil {
 		return nil, err
 	}

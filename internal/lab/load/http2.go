@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/net/resolver"
 )
 
 // streamsPerConnection is the lowest limit that RFC 9113 recommends to servers.
@@ -41,7 +43,7 @@ type sharedConnection struct {
 }
 
 func newHTTP2Pool(scheme, address string, tlsConfig *tls.Config, dialer *net.Dialer) *http2Pool {
-	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: tlsConfig.Clone(), Protocols: new(http.Protocols), DisableCompression: true}
+	transport := &http.Transport{DialContext: resolver.Default.NewDialFunc(dialer), TLSClientConfig: tlsConfig.Clone(), Protocols: new(http.Protocols), DisableCompression: true}
 	if tlsConfig == nil {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 	} else {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/logging"
 	"gopkg.in/ini.v1"
+
+	"github.com/gulmora/gulmora/internal/net/resolver"
 )
 
 const (
@@ -52,6 +55,11 @@ func newBucketClient(ctx context.Context, bucket string, options ...func(*config
 	}
 	client.Client = s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.UsePathStyle = style == "path" || style == "auto" && o.BaseEndpoint != nil
+		if buildable, isBuildable := o.HTTPClient.(*awshttp.BuildableClient); isBuildable {
+			o.HTTPClient = buildable.WithTransportOptions(func(transport *http.Transport) {
+				transport.DialContext = resolver.Default.NewDialFunc(buildable.GetDialer())
+			})
+		}
 		o.Retryer = retry.NewStandard(func(retries *retry.StandardOptions) {
 			// The default quota of retries is shared by all reads, so a throttled push would exhaust it.
 			retries.MaxAttempts, retries.MaxBackoff, retries.RateLimiter = maxRequestAttempts, maxRequestBackoff, ratelimit.None

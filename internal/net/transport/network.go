@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+
+	"github.com/gulmora/gulmora/internal/net/resolver"
 )
 
 // Network is how a node listens and dials. Addresses are host:port. Production uses
@@ -49,5 +51,5 @@ type tcpNetwork struct{ dialer net.Dialer }
 func (*tcpNetwork) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 func (n *tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return n.dialer.DialContext(ctx, "tcp", address)
+	return resolver.Default.Dial(ctx, &n.dialer, address)
 }
