@@ -61,3 +61,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node certificate or its authority expires within 30 days.
+      - alert: GulmoraClientCertificateExpiring
+        # The health problem client_certificate_expiring warns earlier, by a part of the certificate's lifetime.
+        expr: min(gulmora_router_client_certificate_expiry_timestamp_seconds) - time() < 24 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: The certificate that a router shows to clients expires within a day.

@@ -33,6 +33,7 @@ tests:
       - {series: gulmora_node_certificate_expiry_timestamp_seconds, values: 2592900x21}
       # A joined worker renews a certificate that lasts a week.
       - {series: 'gulmora_node_certificate_expiry_timestamp_seconds{instance="joined"}', values: 604800x4 605100x4 605400x4 605700x6}
+      - {series: gulmora_router_client_certificate_expiry_timestamp_seconds, values: 87300x21}
     promql_expr_test:
       - expr: ALERTS
         eval_time: 10m
@@ -49,3 +50,4 @@ tests:
           - {labels: '{alertname="GulmoraHealthProblem"}', value: 1}
           - {labels: '{alertname="GulmoraDiskFaulty",instance="b"}', value: 1}
           - {labels: '{alertname="GulmoraCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="GulmoraClientCertificateExpiring"}', value: 1}

@@ -21,41 +21,45 @@ type Code struct {
 }
 
 var (
-	controlUnreachable = Code{"control_unreachable", critical, "Check this machine's network, its credential and the addresses in its cluster file. If they are right, start the control nodes."}
-	quorumLost         = Code{"quorum_lost", critical, "Start those nodes or repair the network. Only if they cannot return, run `gulmora quorum override`."}
-	noLeader           = Code{"no_leader", critical, "Repair the network between them: `gulmora quorum status` shows which control nodes each one misses. Do not override the quorum while they run."}
-	recovering         = Code{"recovering", critical, "Wait, or drain each site that will not return."}
-	controlStateLost   = Code{"control_state_lost", critical, "Run `gulmora quorum restore FILE` with the latest backup, or `gulmora quorum override` without one. To discard their history instead, stop those nodes and delete their epoch.json."}
-	noVersion          = Code{"no_version", critical, "Run `gulmora model push`, then `gulmora rollout start`."}
-	siteLost           = Code{"site_lost", critical, "Check that the load balancer has withdrawn the site, then its routers and its network."}
-	errorRateHigh      = Code{"error_rate_high", critical, "This clears 10 s after its cause, which may be listed too. If errors other than no_lease began with a rollout, run `gulmora rollout undo`."}
-	streamsStalled     = Code{"streams_stalled", critical, "If this began with a rollout, run `gulmora rollout undo`. Otherwise engines hang or are overloaded: check the workers' logs."}
+	controlUnreachable       = Code{"control_unreachable", critical, "Check this machine's network, its credential and the addresses in its cluster file. If they are right, start the control nodes."}
+	quorumLost               = Code{"quorum_lost", critical, "Start those nodes or repair the network. Only if they cannot return, run `gulmora quorum override`."}
+	noLeader                 = Code{"no_leader", critical, "Repair the network between them: `gulmora quorum status` shows which control nodes each one misses. Do not override the quorum while they run."}
+	recovering               = Code{"recovering", critical, "Wait, or drain each site that will not return."}
+	controlStateLost         = Code{"control_state_lost", critical, "Run `gulmora quorum restore FILE` with the latest backup, or `gulmora quorum override` without one. To discard their history instead, stop those nodes and delete their epoch.json."}
+	noVersion                = Code{"no_version", critical, "Run `gulmora model push`, then `gulmora rollout start`."}
+	siteLost                 = Code{"site_lost", critical, "Check that the load balancer has withdrawn the site, then its routers and its network."}
+	clientCertificateExpired = Code{"client_certificate_expired", critical, certificateAdvice}
+	errorRateHigh            = Code{"error_rate_high", critical, "This clears 10 s after its cause, which may be listed too. If errors other than no_lease began with a rollout, run `gulmora rollout undo`."}
+	streamsStalled           = Code{"streams_stalled", critical, "If this began with a rollout, run `gulmora rollout undo`. Otherwise engines hang or are overloaded: check the workers' logs."}
 
-	healthUnknown       = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
-	controlNodeDown     = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
-	controlNotRedundant = Code{"control_not_redundant", warning, "Add control nodes in other sites with `gulmora node add`, until there are three or five."}
-	foreignRecord       = Code{"foreign_record", warning, "Stop each one, delete its epoch.json, and start it. Only if their fleet is this one, and the control group was founded again, run `gulmora quorum restore FILE`."}
-	originDown          = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
-	routerDown          = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
-	routerDiskFailed    = Code{"router_disk_failed", warning, "They keep serving, but a restart would lose their latest epoch. Free space, or repair the disk."}
-	workerDown          = Code{"worker_down", warning, "Start them, or run `gulmora node remove`."}
-	workerFailed        = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves. If this began with a rollout, run `gulmora rollout undo`."}
-	engineStalled       = Code{"engine_stalled", warning, "Routers avoid them, and a worker restarts an engine that does not recover. A long prefill also causes this."}
-	workerSlow          = Code{"worker_slow", warning, "`gulmora node list` has each worker's speed. If the same workers recur, run `gulmora node drain` and check their hardware."}
-	workerDiskFailed    = Code{"worker_disk_failed", warning, "They serve what they have, but cannot take a release. Free space, or repair the disk."}
-	identityShared      = Code{"identity_shared", warning, "Stop the copy, and give its machine an identity of its own with `gulmora node add` or a join token."}
-	capacityLow         = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
-	utilizationHigh     = Code{"utilization_high", warning, "Add workers, or limit the busiest keys."}
-	rejectionRateHigh   = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
-	firstTokenSlow      = Code{"first_token_slow", warning, latencyAdvice}
-	interTokenSlow      = Code{"inter_token_slow", warning, latencyAdvice}
-	rolloutStalled      = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`. After the first wave, run `gulmora rollout undo` instead."}
-	swapMismatched      = Code{"swap_mismatched", warning, "Workers restart in place of swapping. Remove --worker-extension-cls from their command, or try another build of the engine."}
-	transferPacketLoss  = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
-	leaseTTLLimited     = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
-	usageDiskFilling    = Code{"usage_disk_filling", warning, "Collect and delete the routers' rotated usage files, or give them more space."}
-	usageRecordsLost    = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
+	healthUnknown             = Code{"health_unknown", warning, "Run the command again in a few seconds. If this persists, finish upgrading the fleet."}
+	controlNodeDown           = Code{"control_node_down", warning, "Start them or repair their network, and restart no other control node meanwhile."}
+	controlNotRedundant       = Code{"control_not_redundant", warning, "Add control nodes in other sites with `gulmora node add`, until there are three or five."}
+	foreignRecord             = Code{"foreign_record", warning, "Stop each one, delete its epoch.json, and start it. Only if their fleet is this one, and the control group was founded again, run `gulmora quorum restore FILE`."}
+	originDown                = Code{"origin_down", warning, "Start them or repair their network. Serving is not affected."}
+	routerDown                = Code{"router_down", warning, "Start them, or run `gulmora node remove`."}
+	routerDiskFailed          = Code{"router_disk_failed", warning, "They keep serving, but a restart would lose their latest epoch. Free space, or repair the disk."}
+	workerDown                = Code{"worker_down", warning, "Start them, or run `gulmora node remove`."}
+	workerFailed              = Code{"worker_failed", warning, "`gulmora node list` has each error. Workers retry by themselves. If this began with a rollout, run `gulmora rollout undo`."}
+	engineStalled             = Code{"engine_stalled", warning, "Routers avoid them, and a worker restarts an engine that does not recover. A long prefill also causes this."}
+	workerSlow                = Code{"worker_slow", warning, "`gulmora node list` has each worker's speed. If the same workers recur, run `gulmora node drain` and check their hardware."}
+	workerDiskFailed          = Code{"worker_disk_failed", warning, "They serve what they have, but cannot take a release. Free space, or repair the disk."}
+	identityShared            = Code{"identity_shared", warning, "Stop the copy, and give its machine an identity of its own with `gulmora node add` or a join token."}
+	capacityLow               = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
+	utilizationHigh           = Code{"utilization_high", warning, "Add workers, or limit the busiest keys."}
+	rejectionRateHigh         = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
+	firstTokenSlow            = Code{"first_token_slow", warning, latencyAdvice}
+	interTokenSlow            = Code{"inter_token_slow", warning, latencyAdvice}
+	rolloutStalled            = Code{"rollout_stalled", warning, "Remove the cause, or run `gulmora rollout abort`. After the first wave, run `gulmora rollout undo` instead."}
+	swapMismatched            = Code{"swap_mismatched", warning, "Workers restart in place of swapping. Remove --worker-extension-cls from their command, or try another build of the engine."}
+	transferPacketLoss        = Code{"transfer_packet_loss", warning, "The rollout continues meanwhile, at a lower rate."}
+	leaseTTLLimited           = Code{"lease_ttl_limited", warning, "Start or remove the nodes that it waits for."}
+	clientCertificateExpiring = Code{"client_certificate_expiring", warning, certificateAdvice}
+	usageDiskFilling          = Code{"usage_disk_filling", warning, "Collect and delete the routers' rotated usage files, or give them more space."}
+	usageRecordsLost          = Code{"usage_records_lost", warning, "Free space on the routers' disks. Their logs have the error."}
 )
+
+const certificateAdvice = "Renew the files of `client_tls` on those routers, which then need no restart. A router logs why it refuses new files."
 
 const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`. `gulmora node list --site SITE` has each worker's speed. If it is normal for the model, raise the limit under `control.health`."
 
@@ -63,9 +67,9 @@ const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`.
 // the critical ones first, and causes before their symptoms.
 func ListFleetCodes() []Code {
 	return []Code{
-		recovering, controlStateLost, noVersion, siteLost, streamsStalled, errorRateHigh,
+		recovering, controlStateLost, noVersion, siteLost, clientCertificateExpired, streamsStalled, errorRateHigh,
 		healthUnknown, controlNodeDown, controlNotRedundant, foreignRecord, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
-		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, usageDiskFilling, usageRecordsLost,
+		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, clientCertificateExpiring, usageDiskFilling, usageRecordsLost,
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/traffic"
@@ -43,12 +45,24 @@ func (d *diagnosis) checkTraffic() {
 		stalledCount, streamCount := site.GetStalledStreamCount(), max(site.GetActiveStreams(), site.GetStalledStreamCount())
 		return fmt.Sprintf("%d of %d", stalledCount, streamCount), stalledCount >= minStalledStreamCount && 100*stalledCount > maxStalledPercent*streamCount
 	})
+	d.checkClientCertificates()
 	d.addSiteProblem(usageDiskFilling, "Routers' disks will be full within hours, and their oldest usage records are then deleted", func(site *controlv1.SiteStatus) (string, bool) {
 		return "", site.GetTraffic().GetUsageDiskFilling()
 	})
 	d.addSiteProblem(usageRecordsLost, "Routers cannot write their usage records", func(site *controlv1.SiteStatus) (string, bool) {
 		return "", site.GetTraffic().GetLostUsageRecordCount() > 0 || site.GetTraffic().GetDelayedUsageRecordCount() > 0
 	})
+}
+
+func (d *diagnosis) checkClientCertificates() {
+	addProblem := func(code Code, summary, suffix string, isExpired bool) {
+		d.addSiteProblem(code, summary, func(site *controlv1.SiteStatus) (string, bool) {
+			remaining := site.GetTraffic().GetClientCertificateRemaining()
+			return humanize.RelTime(time.Time{}, time.Time{}.Add(remaining.AsDuration()), suffix, suffix), remaining != nil && isExpired == (remaining.AsDuration() < 0)
+		})
+	}
+	addProblem(clientCertificateExpired, "Clients cannot connect, because a router's certificate has expired", "ago", true)
+	addProblem(clientCertificateExpiring, "The certificate that a router shows to clients expires soon", "left", false)
 }
 
 func (d *diagnosis) checkFailures(code Code, predicate string, limit units.Share, getRates func(*controlv1.Traffic) map[string]float64) {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/core/memorybudget"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -27,6 +29,8 @@ type router struct {
 	dispatcher *dispatch.Dispatcher
 	api        *clientapi.Server
 	usage      *usage.Recorder
+	// certificate is nil without client_tls.
+	certificate *clientapi.Certificate
 	// registryIndex is that of the latest registry.
 	registryIndex         uint64
 	isDrained, isStopping atomic.Bool
@@ -67,6 +71,9 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 		role.api.Serve(serveContext, listener)
 		return nil
 	})
+	if role.certificate != nil {
+		go role.certificate.PollFiles(serveContext)
+	}
 	select {
 	case <-ctx.Done():
 	case <-serveContext.Done():
@@ -100,12 +107,13 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 		options.Keys.DiscardCredentials()
 	}
 	self.Revocations.Add(options.Keys.GetStored())
+	role := &router{node: self, keys: options.Keys, usage: recorder}
 	if config.ClientTLS.Certificate != "" {
-		if options.TLS, err = clientapi.LoadTLSConfig(config.ClientTLS.Certificate, config.ClientTLS.Key); err != nil {
+		if role.certificate, err = clientapi.LoadCertificate(config.ClientTLS.Certificate, config.ClientTLS.Key, self.Metrics); err != nil {
 			return nil, fmt.Errorf("client_tls: %w", err)
 		}
+		options.TLS = role.certificate.NewTLSConfig()
 	}
-	role := &router{node: self, keys: options.Keys, usage: recorder}
 	role.keeper, err = keeper.New(self, keeper.Callbacks{
 		SampleReport:   role.sampleReport,
 		OnDesiredState: role.applyDesiredState,
@@ -125,5 +133,11 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 func (r *router) sampleReport() *controlv1.SiteReport {
 	report := r.dispatcher.SampleReport()
 	r.usage.CompleteReport(report)
+	if r.certificate != nil {
+		if remaining, isOverdue := r.certificate.GetRemainingTime(); isOverdue {
+			report.Traffic = proto.CloneOf(report.GetTraffic()) // Reports share it.
+			report.Traffic.ClientCertificateRemaining = durationpb.New(remaining)
+		}
+	}
 	return report
 }

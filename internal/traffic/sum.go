@@ -24,6 +24,9 @@ func SumReports(reports []*controlv1.TrafficReport) *controlv1.Traffic {
 		sum.LostUsageRecordCount += report.GetLostUsageRecordCount()
 		sum.DelayedUsageRecordCount += report.GetDelayedUsageRecordCount()
 		sum.UsageDiskFilling = sum.GetUsageDiskFilling() || report.GetUsageDiskFilling()
+		if remaining, least := report.GetClientCertificateRemaining(), sum.GetClientCertificateRemaining(); remaining != nil && (least == nil || remaining.AsDuration() < least.AsDuration()) {
+			sum.ClientCertificateRemaining = remaining
+		}
 		for _, refusal := range report.GetRefusals() {
 			refusalRates[refusalKey{refusal.GetKey(), refusal.GetCode()}] += refusal.GetRate()
 		}

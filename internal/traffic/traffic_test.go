@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/traffic"
@@ -54,4 +55,13 @@ func TestLatenciesLeaveTheWindow(t *testing.T) {
 	require.InEpsilon(t, 0.95, sum.GetFirstToken().GetP95Seconds(), 0.03)
 	require.Greater(t, sum.GetInterToken().GetP50Seconds(), 100.0)
 	require.Nil(t, sampleFor(traffic.Window).GetFirstToken())
+}
+
+func TestSumHasTheFirstClientCertificateToExpire(t *testing.T) {
+	var reports []*controlv1.TrafficReport
+	for _, remaining := range []*durationpb.Duration{nil, durationpb.New(time.Hour), durationpb.New(time.Minute), nil, durationpb.New(time.Hour)} {
+		reports = append(reports, &controlv1.TrafficReport{Window: durationpb.New(traffic.Window), ClientCertificateRemaining: remaining})
+	}
+	require.Nil(t, traffic.SumReports(reports[:1]).GetClientCertificateRemaining())
+	require.Equal(t, time.Minute, traffic.SumReports(reports).GetClientCertificateRemaining().AsDuration())
 }

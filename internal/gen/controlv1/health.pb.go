@@ -171,6 +171,8 @@ type TrafficReport struct {
 	DelayedUsageRecordCount uint64 `protobuf:"varint,9,opt,name=delayed_usage_record_count,json=delayedUsageRecordCount,proto3" json:"delayed_usage_record_count,omitempty"`
 	// The disk will be full within hours, and the oldest usage records are then deleted.
 	UsageDiskFilling bool `protobuf:"varint,10,opt,name=usage_disk_filling,json=usageDiskFilling,proto3" json:"usage_disk_filling,omitempty"`
+	// The time until the certificate of client_tls expires, or negative afterwards. Absent until its renewal is overdue.
+	ClientCertificateRemaining *durationpb.Duration `protobuf:"bytes,11,opt,name=client_certificate_remaining,json=clientCertificateRemaining,proto3" json:"client_certificate_remaining,omitempty"`
 	// The most frequent combinations of a key and an error code.
 	Refusals      []*Refusal `protobuf:"bytes,60,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -277,6 +279,13 @@ func (x *TrafficReport) GetUsageDiskFilling() bool {
 	return false
 }
 
+func (x *TrafficReport) GetClientCertificateRemaining() *durationpb.Duration {
+	if x != nil {
+		return x.ClientCertificateRemaining
+	}
+	return nil
+}
+
 func (x *TrafficReport) GetRefusals() []*Refusal {
 	if x != nil {
 		return x.Refusals
@@ -368,6 +377,8 @@ type Traffic struct {
 	DelayedUsageRecordCount uint64   `protobuf:"varint,11,opt,name=delayed_usage_record_count,json=delayedUsageRecordCount,proto3" json:"delayed_usage_record_count,omitempty"`
 	// It is true if it is for any router.
 	UsageDiskFilling bool `protobuf:"varint,12,opt,name=usage_disk_filling,json=usageDiskFilling,proto3" json:"usage_disk_filling,omitempty"`
+	// The least of any router.
+	ClientCertificateRemaining *durationpb.Duration `protobuf:"bytes,13,opt,name=client_certificate_remaining,json=clientCertificateRemaining,proto3" json:"client_certificate_remaining,omitempty"`
 	// The most frequent first.
 	Refusals      []*Refusal `protobuf:"bytes,60,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -486,6 +497,13 @@ func (x *Traffic) GetUsageDiskFilling() bool {
 		return x.UsageDiskFilling
 	}
 	return false
+}
+
+func (x *Traffic) GetClientCertificateRemaining() *durationpb.Duration {
+	if x != nil {
+		return x.ClientCertificateRemaining
+	}
+	return nil
 }
 
 func (x *Traffic) GetRefusals() []*Refusal {
@@ -690,7 +708,7 @@ var File_gulmora_control_v1_health_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgulmora/control/v1/health.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xfb\x06\n" +
+	"\x1fgulmora/control/v1/health.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd8\a\n" +
 	"\rTrafficReport\x121\n" +
 	"\x06window\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12U\n" +
@@ -702,7 +720,8 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\x17lost_usage_record_count\x18\b \x01(\x04R\x14lostUsageRecordCount\x12;\n" +
 	"\x1adelayed_usage_record_count\x18\t \x01(\x04R\x17delayedUsageRecordCount\x12,\n" +
 	"\x12usage_disk_filling\x18\n" +
-	" \x01(\bR\x10usageDiskFilling\x127\n" +
+	" \x01(\bR\x10usageDiskFilling\x12[\n" +
+	"\x1cclient_certificate_remaining\x18\v \x01(\v2\x19.google.protobuf.DurationR\x1aclientCertificateRemaining\x127\n" +
 	"\brefusals\x18< \x03(\v2\x1b.gulmora.control.v1.RefusalR\brefusals\x1a>\n" +
 	"\x10ErrorCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -716,7 +735,7 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\aRefusal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\x8e\a\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\"\xeb\a\n" +
 	"\aTraffic\x12!\n" +
 	"\frouter_count\x18\x01 \x01(\x03R\vrouterCount\x124\n" +
 	"\x16reporting_router_count\x18\x02 \x01(\x03R\x14reportingRouterCount\x12&\n" +
@@ -734,7 +753,8 @@ const file_gulmora_control_v1_health_proto_rawDesc = "" +
 	"\x17lost_usage_record_count\x18\n" +
 	" \x01(\x04R\x14lostUsageRecordCount\x12;\n" +
 	"\x1adelayed_usage_record_count\x18\v \x01(\x04R\x17delayedUsageRecordCount\x12,\n" +
-	"\x12usage_disk_filling\x18\f \x01(\bR\x10usageDiskFilling\x127\n" +
+	"\x12usage_disk_filling\x18\f \x01(\bR\x10usageDiskFilling\x12[\n" +
+	"\x1cclient_certificate_remaining\x18\r \x01(\v2\x19.google.protobuf.DurationR\x1aclientCertificateRemaining\x127\n" +
 	"\brefusals\x18< \x03(\v2\x1b.gulmora.control.v1.RefusalR\brefusals\x1a=\n" +
 	"\x0fErrorRatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -811,19 +831,21 @@ var file_gulmora_control_v1_health_proto_depIdxs = []int32{
 	8,  // 1: gulmora.control.v1.TrafficReport.error_counts:type_name -> gulmora.control.v1.TrafficReport.ErrorCountsEntry
 	9,  // 2: gulmora.control.v1.TrafficReport.rejection_counts:type_name -> gulmora.control.v1.TrafficReport.RejectionCountsEntry
 	10, // 3: gulmora.control.v1.TrafficReport.received_bytes:type_name -> gulmora.control.v1.TrafficReport.ReceivedBytesEntry
-	3,  // 4: gulmora.control.v1.TrafficReport.refusals:type_name -> gulmora.control.v1.Refusal
-	11, // 5: gulmora.control.v1.Traffic.error_rates:type_name -> gulmora.control.v1.Traffic.ErrorRatesEntry
-	12, // 6: gulmora.control.v1.Traffic.rejection_rates:type_name -> gulmora.control.v1.Traffic.RejectionRatesEntry
-	5,  // 7: gulmora.control.v1.Traffic.first_token:type_name -> gulmora.control.v1.Latency
-	5,  // 8: gulmora.control.v1.Traffic.inter_token:type_name -> gulmora.control.v1.Latency
-	3,  // 9: gulmora.control.v1.Traffic.refusals:type_name -> gulmora.control.v1.Refusal
-	7,  // 10: gulmora.control.v1.Health.problems:type_name -> gulmora.control.v1.Problem
-	0,  // 11: gulmora.control.v1.Problem.severity:type_name -> gulmora.control.v1.Severity
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 4: gulmora.control.v1.TrafficReport.client_certificate_remaining:type_name -> google.protobuf.Duration
+	3,  // 5: gulmora.control.v1.TrafficReport.refusals:type_name -> gulmora.control.v1.Refusal
+	11, // 6: gulmora.control.v1.Traffic.error_rates:type_name -> gulmora.control.v1.Traffic.ErrorRatesEntry
+	12, // 7: gulmora.control.v1.Traffic.rejection_rates:type_name -> gulmora.control.v1.Traffic.RejectionRatesEntry
+	5,  // 8: gulmora.control.v1.Traffic.first_token:type_name -> gulmora.control.v1.Latency
+	5,  // 9: gulmora.control.v1.Traffic.inter_token:type_name -> gulmora.control.v1.Latency
+	13, // 10: gulmora.control.v1.Traffic.client_certificate_remaining:type_name -> google.protobuf.Duration
+	3,  // 11: gulmora.control.v1.Traffic.refusals:type_name -> gulmora.control.v1.Refusal
+	7,  // 12: gulmora.control.v1.Health.problems:type_name -> gulmora.control.v1.Problem
+	0,  // 13: gulmora.control.v1.Problem.severity:type_name -> gulmora.control.v1.Severity
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_health_proto_init() }
