@@ -1,4 +1,4 @@
-// Package loadbalancer_test runs deploy/haproxy.cfg in front of a cluster of real processes.
+// Package loadbalancer_test runs deploy/haproxy.cfg and nginx in front of a cluster of real processes.
 package loadbalancer_test
 
 import (
@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -30,6 +31,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/process"
+	"github.com/gulmora/gulmora/internal/net/resolver/resolvertest"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
@@ -53,14 +55,31 @@ func saveTestCertificate(t *testing.T, path string) *http.Client {
 	return server.Client()
 }
 
+func findProxy(t *testing.T, name string) string {
+	executable, err := exec.LookPath(name)
+	if err != nil {
+		t.Skip(name + " is not installed")
+	}
+	return executable
+}
+
+// startProxy returns the ID of a process that ends with the test.
+func startProxy(t *testing.T, executable string, arguments ...string) int {
+	logPath := filepath.Join(t.TempDir(), "log")
+	child, err := process.Start(process.Command{Executable: executable, Arguments: arguments, LogPath: logPath})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, child.Kill())
+		log, _ := os.ReadFile(logPath)
+		t.Logf("The log of %s:\n%s", executable, log)
+	})
+	return child.PID()
+}
+
 // startBalancedFleet applies extraReplacements, which are pairs of an old and a new text, to the configuration.
 func startBalancedFleet(t *testing.T, workerSettings string, extraReplacements ...string) balancedFleet {
 	t.Parallel()
-	executable, err := exec.LookPath("haproxy")
-	if err != nil {
-		t.Skip("HAProxy is not installed")
-	}
-	directory := t.TempDir()
+	executable, directory := findProxy(t, "haproxy"), t.TempDir()
 	certificatePath, configPath := filepath.Join(directory, "api.pem"), filepath.Join(directory, "haproxy.cfg")
 	client := saveTestCertificate(t, certificatePath)
 	topology := labtest.NewTopology()
@@ -81,14 +100,8 @@ func startBalancedFleet(t *testing.T, workerSettings string, extraReplacements .
 	config := strings.NewReplacer(slices.Concat(replacements, extraReplacements)...).Replace(string(example))
 	require.NotContains(t, config, ".example.com:", "every server must be one of the lab's")
 	require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
-	child, err := process.Start(process.Command{Executable: executable, Arguments: []string{"-db", "-f", configPath}, LogPath: filepath.Join(directory, "log")})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		require.NoError(t, child.Kill())
-		log, _ := os.ReadFile(filepath.Join(directory, "log"))
-		t.Logf("HAProxy's log:\n%s", log)
-	})
-	fleet := balancedFleet{Lab: lab, client: client, url: "https://" + address + "/v1/chat/completions", proxyPID: child.PID()}
+	proxyPID := startProxy(t, executable, "-db", "-f", configPath)
+	fleet := balancedFleet{Lab: lab, client: client, url: "https://" + address + "/v1/chat/completions", proxyPID: proxyPID}
 	require.Eventually(t, func() bool { return fleet.sendChat("") == "served by site1" }, time.Minute, 100*time.Millisecond)
 	return fleet
 }
@@ -274,4 +287,45 @@ func TestHAProxyProbesSilentConnectionsToRouters(t *testing.T) {
 		}
 		return false
 	}, 30*time.Second, 200*time.Millisecond)
+}
+
+func TestHAProxyFollowsDNSAndOutlastsItsFailure(t *testing.T) {
+	t.Parallel()
+	// HAProxy's default for `hold timeout`, `hold refused` and `hold other`.
+	const defaultHoldPeriod = 30 * time.Second
+	executable, directory := findProxy(t, "haproxy"), t.TempDir()
+	certificatePath, configPath := filepath.Join(directory, "api.pem"), filepath.Join(directory, "haproxy.cfg")
+	client := saveTestCertificate(t, certificatePath)
+	router := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer router.Close()
+	nameserver, address := resolvertest.StartNameserver(t, resolvertest.Behavior{}), nodetest.ReserveAddresses(t, 1)[0]
+	example, err := os.ReadFile("../../deploy/haproxy.cfg")
+	require.NoError(t, err)
+	// libc would ask the machine's own nameservers.
+	require.Contains(t, string(example), "libc,")
+	require.NoError(t, os.WriteFile(configPath, []byte(strings.NewReplacer(
+		"libc,", "", "parse-resolv-conf", "nameserver test "+nameserver.Address, "bind :443", "bind "+address,
+		"/etc/haproxy/api.pem", certificatePath, "/etc/ssl/certs/ca-certificates.crt", certificatePath,
+		".example.com:443", fmt.Sprint(".fleet.test:", router.Listener.Addr().(*net.TCPAddr).Port),
+	).Replace(string(example))), 0o600))
+	startProxy(t, executable, "-db", "-f", configPath)
+	waitForStatus := func(expected int) {
+		require.Eventually(t, func() bool {
+			response, err := client.Get("https://" + address)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == expected
+		}, defaultHoldPeriod, 100*time.Millisecond, "expected status %d", expected)
+	}
+
+	waitForStatus(http.StatusServiceUnavailable)
+	// Only the first address has a listener.
+	for _, step := range []struct {
+		routerIP       string
+		expectedStatus int
+	}{{"127.0.0.1", http.StatusOK}, {"127.0.0.2", http.StatusServiceUnavailable}, {"127.0.0.1", http.StatusOK}} {
+		nameserver.SetBehavior(resolvertest.Behavior{Addresses: []string{step.routerIP}})
+		waitForStatus(step.expectedStatus)
+	}
+	nameserver.SetBehavior(resolvertest.Behavior{IsSilent: true})
+	time.Sleep(defaultHoldPeriod * 3 / 2)
+	waitForStatus(http.StatusOK)
 }

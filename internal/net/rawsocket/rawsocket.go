@@ -148,5 +148,16 @@ func (c *Conn) Close() error {
 	return c.Conn.Close()
 }
 
+// SetResetOnClose selects whether Close, or the death of the process, resets a TCP connection and discards what is unsent.
+func (c *Conn) SetResetOnClose(isReset bool) {
+	lingerSeconds := -1
+	if isReset {
+		lingerSeconds = 0
+	}
+	if socket, isTCP := c.Conn.(interface{ SetLinger(seconds int) error }); isTCP {
+		_ = socket.SetLinger(lingerSeconds) // It fails only for a closed connection.
+	}
+}
+
 // CloseWrite shuts down the sending direction.
 func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }

@@ -137,6 +137,9 @@ func (c *connection) bufferPipelinedRequests() (isIntact bool) {
 
 func (c *connection) discardInput() {
 	c.WaitForBacklog()
+	if c.stream != nil && !c.stream.supportsChunks {
+		c.SetResetOnClose(false)
+	}
 	_ = c.CloseWrite()
 	c.setReadTimeout(lingerTimeout)
 	_, _ = io.Copy(io.Discard, c)

@@ -28,6 +28,8 @@ type Conn interface {
 	net.Conn
 	// CloseWrite shuts down the sending direction.
 	CloseWrite() error
+	// SetResetOnClose selects whether closing the connection, or the death of the process, resets it.
+	SetResetOnClose(isReset bool)
 	// GetBacklogSize returns the size of the backlog in bytes.
 	GetBacklogSize() int
 	// WaitForBacklog returns once the backlog is empty or the connection is closed.

@@ -47,9 +47,10 @@ func (c *memoryConn) Write(data []byte) (int, error) {
 	return c.output.Write(data)
 }
 
-func (c *memoryConn) CloseWrite() error   { return nil }
-func (c *memoryConn) GetBacklogSize() int { return 0 }
-func (c *memoryConn) WaitForBacklog()     { <-c.backlogSent }
+func (c *memoryConn) SetResetOnClose(bool) {}
+func (c *memoryConn) CloseWrite() error    { return nil }
+func (c *memoryConn) GetBacklogSize() int  { return 0 }
+func (c *memoryConn) WaitForBacklog()      { <-c.backlogSent }
 
 type testClient struct {
 	net.Conn

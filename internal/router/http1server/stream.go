@@ -24,7 +24,7 @@ type Stream struct {
 	// head is the status line and the headers, until they go with the first write.
 	head      *bufferpool.Buffer
 	isChunked bool
-	// supportsChunks is false for HTTP/1.0, where closing the connection ends a stream.
+	// Unless supportsChunks is set, closing the connection ends a stream. Any earlier close is then a reset, so that the client sees an error.
 	supportsChunks bool
 	// isFetchClient means that the peer may be the fetch of Node 22 or 24. After Connection: close,
 	// that takes the end of the connection for the end of a chunked body.
@@ -57,6 +57,8 @@ func (s *Stream) WriteHeader(status int, header http.Header) {
 	s.isChunked = s.supportsChunks && header.Get("Content-Length") == ""
 	if s.isChunked {
 		head = append(head, "Transfer-Encoding: chunked"+lineEnd...)
+	} else if header.Get("Content-Length") == "" {
+		s.conn.SetResetOnClose(true)
 	}
 	switch {
 	case header.Get("Connection") == "close":
