@@ -175,3 +175,24 @@ func TestStuckLoadDoesNotKeepTheAssignments(t *testing.T) {
 	f.runUntil(func(*controlv1.Rollout) bool { return len(f.GetState().GetDesiredState().GetAssignments()) == 0 })
 	require.Equal(t, len(f.workers)-1, f.countLoadedWorkers("v2"))
 }
+
+func TestTrialsOfAFullFleetWithRestartsTakeOneTurn(t *testing.T) {
+	for _, utilization := range []float64{0.76, 0.8} {
+		t.Run(fmt.Sprint(utilization), func(t *testing.T) {
+			t.Parallel()
+			f := newLoadedFleet(t, loadOptions{
+				workerCounts: slices.Repeat([]int{5}, 11), slotCount: 100, utilization: utilization, anonymousShare: 1, prefillShare: 0.3, loadTime: 4 * time.Second,
+			})
+			for index := 0; index < len(f.workers); index += 17 {
+				f.crashWorker(f.workers[index], time.Second)
+				f.workers[index].startTime = restartTime
+			}
+			f.runFor(5 * time.Second)
+			elapsed := f.runRollout(startV2)
+			f.runFor(time.Minute)
+			require.Less(t, f.longestDelay, 5*time.Second)
+			require.Less(t, elapsed, 3*f.loadTime)
+			require.Zero(t, f.refusalCount)
+		})
+	}
+}

@@ -148,8 +148,13 @@ func (a allocator) restoreOutgoing(isEligible func(*Worker) bool) {
 	a.restoreOutgoingSlots(demand.Smoothed, isEligible)
 }
 
+// getSufficientSlots returns the slots of Outgoing below which it gets workers back.
+func (a allocator) getSufficientSlots(streamCount float64) float64 {
+	return max(streamCount*(1+minSlackShare)*getSufficientShare(a.getDividedDuration(), routineDelay), 1)
+}
+
 func (a allocator) restoreOutgoingSlots(streamCount float64, isEligible func(*Worker) bool) {
-	deficit := max(streamCount*(1+minSlackShare)*getSufficientShare(a.getDividedDuration(), routineDelay), 1) - a.sumSlots(matchPlanned(Outgoing))
+	deficit := a.getSufficientSlots(streamCount) - a.sumSlots(matchPlanned(Outgoing))
 	for worker := range a.newPool(Incoming, a.getNeededSlots(Incoming), isEligible).releaseWorkers {
 		if deficit <= 0 {
 			return

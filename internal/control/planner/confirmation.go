@@ -34,6 +34,7 @@ func (a allocator) planConfirmation(plan *Plan) (isFinal bool) {
 	isImminent := a.sumSlots(func(worker *Worker) bool { return matchUnconfirmed(worker) && !worker.IsConfirmationImminent }) == 0
 	if isImminent && !a.IsBlocked && !a.IsHeld && plan.StallReason == StallNone {
 		a.margin = a.newPreferredMargin()
+		a.assignSpareTrials()
 		a.growIncoming(a.getPreloadSlotLimit())
 	}
 	confirming := a.listWorkers(func(worker *Worker) bool {
@@ -92,12 +93,12 @@ func (a allocator) assignConfirmingWorkers() {
 		isMember := func(worker *Worker) bool { return worker.UnconfirmedScope == scope }
 		isConfirming := func(worker *Worker) bool { return isMember(worker) && worker.IsConfirming() }
 		if a.sumSlots(isConfirming) == 0 {
-			a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, a.getConfirmationKeptSlots(), isMember)
+			a.takeProofWorker(a.getConfirmationKeptSlots(), isMember)
 		}
 		if confirming := a.listWorkers(isConfirming); len(confirming) == 1 {
 			// During the transfer, the second waits for a copy in another site, so that the loss of a site does not cost a whole start.
 			mayShareSite := !a.IsBlocked || len(a.Sites) == 1
-			a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, max(a.getKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams)),
+			a.takeProofWorker(max(a.getProofKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams)),
 				func(worker *Worker) bool {
 					return isMember(worker) && (mayShareSite || worker.SiteIndex != confirming[0].SiteIndex)
 				})
@@ -108,7 +109,7 @@ func (a allocator) assignConfirmingWorkers() {
 // getConfirmationKeptSlots returns the slots that Outgoing keeps. A rollout that cannot commit yet keeps the margin that it has chosen.
 func (a allocator) getConfirmationKeptSlots() float64 {
 	if a.IsBlocked || a.IsHeld {
-		return a.getKeptSlots()
+		return a.getProofKeptSlots()
 	}
 	if a.mayForceStep() {
 		return 1

@@ -17,12 +17,33 @@ func (a allocator) prove(plan *Plan, step nextStep) (isFinal bool) {
 			a.restoreOutgoing(matchSingleResident)
 		}
 		return true
+	case a.IsHeld || plan.StallReason != StallNone:
+		return false
+	case a.IsBlocked:
+		// Each site tries as soon as it has the files, so that only the last site's drain follows the gate.
+		if !a.ShouldWithdraw && a.reloadTime <= briefReloadTime {
+			a.assignSpareTrials()
+		}
+		return false
 	default:
-		return !a.IsHeld && !a.IsBlocked && plan.StallReason == StallNone && a.planTrials(plan, a.isShedding(step.isForced))
+		return a.planTrials(plan, a.isShedding(step.isForced))
 	}
 }
 
 // awaitsRetry reports whether Incoming has failed, and has not loaded since in the fleet or in that site.
 func (p *planner) awaitsRetry() bool {
 	return p.sumSlots(matchRetry) > 0 && (p.sumSlots(matchReady(Incoming)) == 0 || len(p.listUnprovenSites()) > 0)
+}
+
+// getProofKeptSlots is getKeptSlots without the workers that it reserves for the sites that still fetch Incoming: a proof takes only its own site's.
+func (a allocator) getProofKeptSlots() float64 { return a.getKeptSlots() - a.sumAwaitedSlots() }
+
+// takeProofWorker gives Incoming one eligible worker if Outgoing retains keptSlots. Its site may already lack its share of Outgoing's slots.
+func (a allocator) takeProofWorker(keptSlots float64, isEligible func(*Worker) bool) {
+	pool := a.newPool(Outgoing, keptSlots, isEligible)
+	pool.neededShare = 0
+	for worker := range pool.releaseWorkers {
+		a.assignIncoming(worker)
+		return
+	}
 }

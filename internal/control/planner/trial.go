@@ -86,18 +86,38 @@ func matchUntriedWorker(untriedIndexes ...int) func(*Worker) bool {
 	}
 }
 
-// planTrials gives Incoming one worker of each site that must try it. If Outgoing cannot spare one for each, the sites take turns.
-// It returns false if the ordinary plan applies, whose wave waits while plan.UntriedSiteIndexes is not empty.
-func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
-	candidates := a.listTrialCandidates()
-	keptSlots := a.getKeptSlots()
-	if a.sumSlots(matchPlanned(Outgoing))-sumWorkerSlots(candidates) < keptSlots {
+// assignTrials gives Incoming one worker of each site that must try it, as far as Outgoing can spare them. It reports whether that has cut into Outgoing's margin.
+func (a allocator) assignTrials() (isShort bool) {
+	candidates, keptSlots := a.listTrialCandidates(), a.getProofKeptSlots()
+	candidateSlots := sumWorkerSlots(candidates)
+	switch remainingSlots := a.sumSlots(matchReady(Outgoing)) - candidateSlots; {
+	case remainingSlots >= keptSlots || len(candidates) == 0:
+	case a.reloadTime <= briefReloadTime && a.isQueueShort() && remainingSlots >= a.getSufficientSlots(a.totalStreams):
+		// The wave follows this reload, and its queue delays requests less than a further turn delays the rollout.
+		keptSlots, isShort = remainingSlots, true
+	case a.sumSlots(matchPlanned(Outgoing))-candidateSlots < keptSlots:
 		// No wave relieves Outgoing after this turn, so its queue cannot cover random arrivals.
 		keptSlots = max(keptSlots, a.newMinimalMargin(routineDelay).getSlots(a.totalStreams))
 	}
+	a.takeTrialWorkers(candidates, keptSlots)
+	return isShort
+}
+
+// assignSpareTrials starts the trials that fit within Outgoing's margin, for a wave that cannot follow them at once.
+func (a allocator) assignSpareTrials() {
+	a.takeTrialWorkers(a.listTrialCandidates(), max(a.getProofKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams)))
+}
+
+func (a allocator) takeTrialWorkers(candidates []*Worker, keptSlots float64) {
 	for _, candidate := range candidates {
-		a.takeWorkers(a.sumSlots(matchPlanned(Incoming))+1, keptSlots, a.matchFastUntriedWorker(candidate.SiteIndex))
+		a.takeProofWorker(keptSlots, a.matchFastUntriedWorker(candidate.SiteIndex))
 	}
+}
+
+// planTrials starts the trials. If Outgoing cannot spare a worker for each, the sites take turns.
+// It returns false if the ordinary plan applies, whose wave waits while plan.UntriedSiteIndexes is not empty.
+func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
+	isShort := a.assignTrials()
 	plan.UntriedSiteIndexes = a.listRequiredTrials()
 	if isShedding {
 		// Turns would prolong the refusals, so only the trials that have started count.
@@ -105,14 +125,14 @@ func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
 		plan.UntriedSiteIndexes = slices.DeleteFunc(plan.UntriedSiteIndexes, func(index int) bool { return trialSlots[index] == 0 })
 		return false
 	}
-	if candidates = a.listTrialCandidates(); len(candidates) > 0 && len(a.Workers) > 1 {
+	if candidates := a.listTrialCandidates(); len(candidates) > 0 && len(a.Workers) > 1 {
 		a.startNextTurn(plan, candidates)
 		return true
 	}
 	trialSeconds := a.estimateTrialTime(plan.UntriedSiteIndexes)
 	plan.TimeLeft = max(plan.TimeLeft, toDuration(trialSeconds))
 	if trialSeconds <= slowReloadRatio*a.reloadTime {
-		return false
+		return isShort
 	}
 	// Outgoing's margin covers a shortage only for about one reload.
 	a.restoreOutgoing(matchTriedWorker(plan.UntriedSiteIndexes))
