@@ -14,7 +14,9 @@ func (a allocator) prove(plan *Plan, step nextStep) (isFinal bool) {
 		return true
 	case a.awaitsRetry():
 		if plan.StallReason != StallNone {
-			a.restoreOutgoing(matchSingleResident)
+			// A revoked retry waits minutes for its next turn, so a random peak revokes none.
+			a.restoreOutgoing(func(worker *Worker) bool { return worker.IsSingleResident && !worker.IsRetry })
+			a.restoreOutgoingSlots(a.SumDemand(a.Cohorts[Outgoing]).Smoothed, matchSingleResident)
 		}
 		return true
 	case a.IsHeld || plan.StallReason != StallNone:
