@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// claimInterval is the least time between two claims to a worker, and so the precision of the order between routers.
+	// claimInterval is the least time between two claims to a worker, and so the best precision of the order between routers.
 	claimInterval = 25 * time.Millisecond
 	// claimRenewalInterval applies to a claim that has not changed. A worker forgets one after 500 ms.
 	claimRenewalInterval = 125 * time.Millisecond
+	// A claim that has changed little is replaced after its wait / claimPrecisionDivisor.
+	claimPrecisionDivisor = 16
 )
 
 // slotClaim is a workerv1.SlotClaim that does not change with time. The zero value needs no renewal.
@@ -30,6 +32,19 @@ func (c slotClaim) encodeClaim(now time.Time) *workerv1.SlotClaim {
 		message.WaitMilliseconds = uint32(now.Sub(c.demand.StartedAt).Milliseconds())
 	}
 	return message
+}
+
+// shouldReplace reports whether c must follow previous, which was sent previousAge ago.
+func (c slotClaim) shouldReplace(previous slotClaim, previousAge time.Duration, now time.Time) bool {
+	count, previousCount := c.demand.RequestCount, previous.demand.RequestCount
+	switch {
+	case c == previous:
+		return c != slotClaim{} && previousAge >= claimRenewalInterval
+	case c.expeditesDrain != previous.expeditesDrain || c.demand.Rank != previous.demand.Rank || max(count, previousCount) >= 2*min(count, previousCount):
+		return true
+	default:
+		return previousAge >= min(now.Sub(c.demand.StartedAt)/claimPrecisionDivisor, claimRenewalInterval)
+	}
 }
 
 // publishClaims tells the workers what the queue and the leading drains of slots need, until ctx ends.
@@ -48,9 +63,8 @@ func publishClaims(ctx context.Context, slots *scheduler) {
 
 func sendChangedClaims(claims map[*worker]slotClaim, now time.Time) (hasClaims bool) {
 	for target, claim := range claims {
-		isEmpty := claim == slotClaim{}
-		hasClaims = hasClaims || !isEmpty
-		if claim != target.claim || !isEmpty && now.Sub(target.claimedAt) >= claimRenewalInterval {
+		hasClaims = hasClaims || claim != slotClaim{}
+		if claim.shouldReplace(target.claim, now.Sub(target.claimedAt), now) {
 			target.claim, target.claimedAt = claim, now
 			target.client.SendClaim(claim.encodeClaim(now))
 		}
