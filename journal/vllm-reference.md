@@ -25,6 +25,7 @@ takes the KV cache and the compiled code.
 | Fingerprint | 6.2-8.0, and 10.7 for the first. Its digests take 0.5-1.4. |
 
 The reference stayed at 3.6-3.7 GB over those loads. On one CPU thread, the fingerprint's 168 prompt tokens and 17 decode steps now cost more than the swap.
+Since every swap has one, a worker is out of service for 7.0-9.1 s, where it was for 0.6-2.3 s. On GPUs those 19 steps should take about 0.4 s; that is an estimate.
 
 | Injected fault | Differs in |
 | --- | --- |
@@ -53,7 +54,13 @@ Unweighted sums of 1 KiB miss any permutation inside a block. SHA-256 on the hos
 32-bit word by a random 64-bit number of its index, and the host hashes one sum for each 16 KiB. 64-bit words would halve the work, but two flipped top bits
 always cancel there.
 
-@DIGEST@
+| 2 GB on one CPU thread, three runs | Seconds |
+| --- | --- |
+| Unweighted sums | 0.09-0.15 |
+| Weighted sums, with a new tensor of products for each chunk | 3.3-3.8 in a bare process, and 0.5-1.4 inside vLLM |
+| **Weighted sums in one reused buffer** | 0.47-0.48 |
+
+The first form's time seemed to be arithmetic, and was the allocator. No GPU was available, so the size of an accelerator's chunk is a guess.
 
 Digests of the two methods differ, so the platform names the method. Upgraded workers form a scope of their own, and no stored fingerprint can
 contradict them. A ban of the earlier scope does not carry over: the stricter comparison repeats it before any swapped engine serves.

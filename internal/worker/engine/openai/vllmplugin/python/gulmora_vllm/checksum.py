@@ -7,7 +7,7 @@ import torch
 BLOCK_WORD_COUNT = 4096
 BLOCK_BYTES = 4 * BLOCK_WORD_COUNT
 # The products of one chunk take twice its size. A CPU's chunk fits its cache, and an accelerator's amortizes the kernel launches.
-CPU_CHUNK_BLOCK_COUNT = 32
+CPU_CHUNK_BLOCK_COUNT = 16
 ACCELERATOR_CHUNK_BLOCK_COUNT = 4096
 
 
@@ -39,7 +39,9 @@ def compute_checksum(value: torch.Tensor | float) -> bytes:
     if len(blocks):
         chunk_block_count = CPU_CHUNK_BLOCK_COUNT if data.is_cpu else ACCELERATOR_CHUNK_BLOCK_COUNT
         chunks = blocks.view(torch.int32).view(-1, BLOCK_WORD_COUNT).split(chunk_block_count)
-        digest.update(torch.cat([(chunk * get_multipliers(data.device)).sum(1) for chunk in chunks]).cpu().numpy())
+        # A new tensor for each chunk would cost a CPU more in page faults than in arithmetic.
+        products, multipliers = torch.empty_like(chunks[0], dtype=torch.int64), get_multipliers(data.device)
+        digest.update(torch.cat([products[:len(chunk)].copy_(chunk).mul_(multipliers).sum(1) for chunk in chunks]).cpu().numpy())
     digest.update(rest.cpu().numpy())
     return digest.digest()
 
