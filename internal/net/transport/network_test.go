@@ -14,7 +14,12 @@ import (
 
 func TestRedialSucceedsAlthoughEachLookupExceedsItsTimeout(t *testing.T) {
 	const lookupDelay, dialTimeout = time.Second, 300 * time.Millisecond
-	resolvertest.StartNameserver(t, resolvertest.Behavior{Addresses: []string{"127.0.0.1"}, Delay: lookupDelay}).SetAsDefault(t)
+	addresses := []string{"127.0.0.1"}
+	nameserver := resolvertest.StartNameserver(t, resolvertest.Behavior{Addresses: addresses, Delay: lookupDelay})
+	nameserver.SetAsDefault(t)
+	// Queries outlive their dials, and must end before the check for leaked goroutines.
+	defer time.Sleep(2 * lookupDelay)
+	defer nameserver.SetBehavior(resolvertest.Behavior{Addresses: addresses})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()

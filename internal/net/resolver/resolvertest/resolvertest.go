@@ -59,7 +59,7 @@ func (s *Nameserver) SetAsDefault(t *testing.T) {
 	original := net.DefaultResolver
 	t.Cleanup(func() { net.DefaultResolver = original })
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "udp", s.Address)
+		return (&net.Dialer{Resolver: original}).DialContext(ctx, "udp", s.Address)
 	}}
 }
 
