@@ -53,7 +53,7 @@ func (o *origin) writeBlock(block push.Block) error {
 	if !found && !block.Base.IsZero() {
 		return fmt.Errorf("base version %s is not stored", block.Base.Short())
 	}
-	return o.relay.Coder().StoreBlock(version, block.Index, base, block.Data)
+	return o.relay.StoreCodedBlock(version, block.Index, base, block.Data)
 }
 
 func parseDigest(raw []byte) (core.Digest, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/blockcoder"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/frame"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -112,5 +113,10 @@ func (c *codingSession) getReceiver() (receiver blockcoder.Receiver, acceptsCodi
 	return blockcoder.Receiver{Bases: *bases, MayEncode: c.mayEncode}, true
 }
 
-// Coder returns the coder from whose cache the service forwards blocks.
-func (s *Service) Coder() *blockcoder.Coder { return s.coder }
+// StoreCodedBlock is blockcoder.Coder.StoreBlock for a pushed block, which the service then forwards in the same coded form.
+func (s *Service) StoreCodedBlock(target *store.Version, index int, base *store.Version, coded []byte) error {
+	s.mutex.Lock()
+	s.scheduler.SetWireSize(scheduler.NewVersionKey(target.Manifest().Digest()), scheduler.BlockIndex(index), len(coded))
+	s.mutex.Unlock()
+	return s.coder.StoreBlock(target, index, base, coded)
+}

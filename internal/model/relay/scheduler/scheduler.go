@@ -146,6 +146,14 @@ func (s *Scheduler) SetInventory(now time.Duration, key VersionKey, inventory In
 	}
 }
 
+// SetWireSize reports the coded length of a block that arrives by a push. Otherwise peers
+// would count each request for it as a plain block, and keep too few in flight.
+func (s *Scheduler) SetWireSize(key VersionKey, block BlockIndex, byteCount int) {
+	if v := s.findVersion(key); v != nil && int(block) < v.blockCount {
+		v.setWireSize(block, newWireSize(byteCount, v.blockBytes))
+	}
+}
+
 // SetStoreFailed reports that key could not be staged. The node yields its
 // stripes until the version is staged or a block is stored.
 func (s *Scheduler) SetStoreFailed(now time.Duration, key VersionKey) {
