@@ -122,6 +122,7 @@ outlast. An extension restarts the pause timeout as a grant does. A request that
 Suspension and readmission are safe at any time. The leader should suspend a site that has no live holder as soon as a rollout is incoming, and readmit it at its next grant
 or when the rollout ends. A site that stayed suspended could not return during an outage. A dead site then costs one more entry, and a site
 that reaches only witnesses costs up to E, both while the version stages.
+That suspension needs no `--withdraw-sites`. The site has no report in the log, so it could never pass the gate, and today its lease would have lapsed.
 
 ### The witness set and the upgrade (`witness_sets.pml`)
 
@@ -174,7 +175,8 @@ A dead router then delays a cutover by S and two round trips after its death (ca
 
 ## Options that failed
 
-A, B and C are witnesses. Each row is a counterexample that Spin finds; `spec/README.md` shows how to print one.
+A, B and C are witnesses. Spin rejects each variant. The table tells one counterexample in words, and Spin may print another;
+`spec/README.md` shows how.
 
 | Option | Counterexample | Variant |
 | --- | --- | --- |
@@ -189,7 +191,7 @@ A, B and C are witnesses. Each row is a counterexample that Spin finds; `spec/RE
 | Drain the unreachable majority | They keep extending each other's routers. | `DRAINED_WITNESS_COUNTS_AS_SEALED` |
 | Omit a withdrawn site once it has no holder | Its router has an extension, and has not heard of the withdrawal. | `GATE_OMITS_WITHDRAWN_SITE` |
 | Joint seals, but extensions by the new set alone | Only the new witnesses learn of the change before the log is lost. The recovery seals the old set. | `EXTENSION_BY_NEW_SET_ALONE` |
-| A recovering group makes a witness ready | A restarts empty, and forgets the only state with the new set that the recovery's quorum had. | `READY_FROM_RECOVERING_GROUP` |
+| A recovering group makes a witness ready | A wave is sealed. A and B restart empty, and then form the recovery's quorum, so the snapshot lacks that wave. | `READY_FROM_RECOVERING_GROUP` |
 | Count each router's report once, as today | A reports, restarts, and catches up from B and C. B does likewise. C reports last, and A and B extend the lost epoch. | `RECOVERY_REPORTS_NEVER_EXPIRE` |
 | Override beside a running old group | Restarted witnesses get the lost state from it, and extend that. | `OLD_GROUP_KEEPS_RUNNING` |
 

@@ -17,8 +17,8 @@
 /*
  * Each REACH_ macro of a model names a state that the complete protocol must reach.
  * spec/check requires that this assertion fails, so that no model passes by doing nothing.
+ * CHECK_GOAL belongs in one step. EXPECT_REACHABLE tests every state.
  */
-#define EXPECT_REACHABLE(condition) active proctype Goal() { \
-	bool is_goal_reached; \
-	d_step { (condition) -> is_goal_reached = true; assert(!is_goal_reached) } \
-}
+bool is_goal_reached;
+#define CHECK_GOAL(condition) is_goal_reached = (condition); assert(!is_goal_reached)
+#define EXPECT_REACHABLE(condition) active proctype Goal() { d_step { (condition) -> CHECK_GOAL(true) } }

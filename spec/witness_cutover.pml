@@ -254,7 +254,13 @@ active proctype Leader() {
 		log_state(WAVE(state), PHASE(state) + 1)
 	}
 	:: d_step { IS_RELEASING(state) -> holder.must_release = false; log_state(WAVE(state), PHASE(state) + 1) }
-	:: d_step { IS_RELEASING(state) && MAY_ACTIVATE_EARLY -> activate() }
+	:: d_step {
+		IS_RELEASING(state) && MAY_ACTIVATE_EARLY ->
+#ifdef REACH_EARLY_ACTIVATION
+		CHECK_GOAL(WAVE(state) == LAST_WAVE && holder.is_live && HAS_PREVIOUS && fence == TTL);
+#endif
+		activate()
+	}
 	/* A new leader has no seal. Its later bound on the fence only postpones steps. */
 	:: d_step { IS_PENDING(state) -> printf("the leader changes\n"); is_fence_exact = false; seal_wait = UNKNOWN }
 	:: d_step { holder.is_live && holder.bound == 0 -> printf("the holder expires\n"); holder.is_live = false; holder.must_release = false }
@@ -413,9 +419,6 @@ EXPECT_REACHABLE(IS_SERVING(1) && !holder.is_live)
 /* The log stays in the phase in which the control group died, and no leader has sealed. */
 #ifdef REACH_WAVE_FINISHED_BY_WITNESSES
 EXPECT_REACHABLE(IS_SERVING(2) && router_state == state && IS_RELEASING(state) && holder.must_release && granted.expiry == 0)
-#endif
-#ifdef REACH_EARLY_ACTIVATION
-EXPECT_REACHABLE(IS_SERVING(LAST_WAVE) && holder.is_live && witness.fence_bound == TTL)
 #endif
 #ifdef REACH_EARLY_ACTIVATION_WITH_DEAD_ROUTER
 EXPECT_REACHABLE(VISIBLE_WAVE == 2 && WAVE(router_state) == 1 && granted.expiry == TTL)

@@ -69,7 +69,8 @@ mtype = { RUNNING, RECOVERING, RECOVERED };
 mtype group = RUNNING;
 /* The newest state of the first group that the recovering one has. */
 byte snapshot_index;
-#ifdef BROKEN_RECOVERY_KEEPS_ITS_SET
+#if defined(BROKEN_RECOVERY_KEEPS_ITS_SET) || defined(REACH_RECOVERY_ACROSS_SET_CHANGE)
+#define REMEMBERS_BACKUP
 byte backup_index;
 #endif
 #ifdef BROKEN_RECOVERY_REPORTS_NEVER_EXPIRE
@@ -110,7 +111,7 @@ active proctype Leader() {
 		group == RUNNING ->
 		select(snapshot_index : 0 .. last_index);
 		group = RECOVERING;
-#ifdef BROKEN_RECOVERY_KEEPS_ITS_SET
+#ifdef REMEMBERS_BACKUP
 		backup_index = snapshot_index;
 #endif
 		printf("the group is lost, and recovers from state %d\n", snapshot_index)
@@ -201,7 +202,7 @@ inline adopt_state(nodes, index) {
 #endif
 
 inline complete_poll(node) {
-	printf("node %d catches up from nodes %d with state %d\n", node, nodes, index);
+	printf("node %d catches up from node mask %d with state %d\n", node, nodes, index);
 	ready_nodes = ready_nodes | BIT(node);
 	recovering_nodes = recovering_nodes | (recovering_nodes & nodes -> BIT(node) : 0);
 	indexes[node] = index;
@@ -225,7 +226,7 @@ active proctype Round() {
 		if
 		:: d_step {
 			extension_voters == 0 && IS_SUBSET(nodes, ready_nodes & ~recovering_nodes & NODES_UP_TO(index)) && MAY_EXTEND(nodes, index) ->
-			printf("a router in state %d is extended by nodes %d\n", index, nodes);
+			printf("a router in state %d is extended by node mask %d\n", index, nodes);
 			adopt_state(nodes, index);
 			extension_index = index;
 			extension_voters = nodes
@@ -235,7 +236,10 @@ active proctype Round() {
 			index > sealed_index && (group == RUNNING || HAS_WITNESSES(index) && IS_SUBSET(nodes, ready_nodes)) &&
 			IS_SUBSET(nodes, ~recovering_nodes & (STOPPED_NODES | ~NODES_UP_TO(index - 1))) &&
 			IS_SEAL_QUORUM(nodes, index) && (extension_index >= index || (nodes & PROMISING_NODES) == 0) ->
-			printf("the seal of state %d by nodes %d ends\n", index, nodes);
+			printf("the seal of state %d by node mask %d ends\n", index, nodes);
+#ifdef REACH_SEAL_WITHOUT_STOPPED_MAJORITY
+			CHECK_GOAL(STAGE(index) == JOINT && !HAS_MAJORITY(ready_nodes, OLD_SET));
+#endif
 			sealed_index = index
 		}
 		:: d_step { CAN_CATCH_UP(0) -> complete_poll(0) }
@@ -246,9 +250,12 @@ active proctype Round() {
 		:: d_step {
 			group == RECOVERING && index == snapshot_index && KNOWS_WITNESSES && IS_SUBSET(nodes, SEALED_BY_RECOVERY) &&
 			IS_QUORUM(nodes, RECOVERY_SET_INDEX) && IS_SUBSET(nodes, NODES_UP_TO(index)) && HAS_NO_PROMISE(nodes) ->
-			printf("the recovery ends with state %d from nodes %d\n", index, nodes);
+			printf("the recovery ends with state %d from node mask %d\n", index, nodes);
 			/* The snapshot has every visible wave and every confirmed revocation, unless the fleet had no witnesses for it. */
 			assert(snapshot_index >= sealed_index || !HAS_WITNESSES(sealed_index));
+#ifdef REACH_RECOVERY_ACROSS_SET_CHANGE
+			CHECK_GOAL(STAGE(backup_index) == OLD && STAGE(index) == NEW && !HAVE_ALL_ANSWERED);
+#endif
 			group = RECOVERED
 		}
 		:: skip
@@ -259,6 +266,9 @@ active proctype Round() {
 	:: d_step {
 		group == RECOVERING && HAVE_ALL_ANSWERED && HAS_NO_PROMISE(NODES) ->
 		printf("the recovery ends with answers from all routers\n");
+#ifdef REACH_RECOVERY_WITHOUT_READY_WITNESS
+		CHECK_GOAL(HAS_WITNESSES(sealed_index) && ready_nodes == 0);
+#endif
 		group = RECOVERED
 	}
 	od
@@ -312,13 +322,4 @@ active [NODE_COUNT] proctype Node() {
 
 #ifdef REACH_EXTENSION_BY_NEW_SET
 EXPECT_REACHABLE(sealed_index == LAST_INDEX && wave_index == LAST_INDEX && extension_voters == 12)
-#endif
-#ifdef REACH_SEAL_WITHOUT_STOPPED_MAJORITY
-EXPECT_REACHABLE(STAGE(sealed_index) == JOINT && ready_nodes == 0)
-#endif
-#ifdef REACH_RECOVERY_ACROSS_SET_CHANGE
-EXPECT_REACHABLE(group == RECOVERED && STAGE(snapshot_index) == NEW && !HAVE_ALL_ANSWERED)
-#endif
-#ifdef REACH_RECOVERY_WITHOUT_READY_WITNESS
-EXPECT_REACHABLE(group == RECOVERED && ready_nodes == 0)
 #endif
