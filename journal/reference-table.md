@@ -52,3 +52,43 @@ The three proofs still select their workers separately, and the preview worker i
 It is separate from the control plane's simulation: it has no Raft and no planner, and its assignments are random.
 
 ## Measurements
+
+`scenarios/main-job.yaml`, with default settings and simulated starts, swaps, reference loads and links. One run each, on shared cores that were about 95% busy during the transfers; other scenarios
+shared them during the second run. No run broke a promise, and no new request failed. The old figures are those of 4536d6f7's docs, with one router a site and half of the bytes, so they are no alternating comparison.
+
+| Seconds | Target | 4536d6f7 | The table, 12 cores | Also the trials' changes, 16 cores |
+| --- | --- | --- | --- | --- |
+| First release | 60 | 243 | 63.0 | 62.2 |
+| Weekly release | 60 | 243-246 | 63.9 | 66.8 |
+| Late rollback | 7 | 7.4-7.7 | 7.9 | 8.0 |
+| Urgent fix | 30 | 207 | 48.3 | 27.0 |
+| Release with faults | 75 | 263-264 | 132.6 | 72.1 |
+
+The limit of a release is 49.2 s: 45.2 MB of coded blocks at 8 Mbit/s, and one swap. Seconds after the command, in the second run, from the nodes' logs:
+
+| Phase | First release | Weekly release | Urgent fix |
+| --- | --- | --- | --- |
+| Files verified: first worker; half; 90%; last | 6.0; 51.5; 52.1; 55.6 | 8.4; 53.7; 55.4; 59.7 | 2.9; 13.9; 15.1; 15.4 |
+| Verdict | 21.9 | 23.7 | 19.5 |
+| The last site's first swap has ended | 61.0 | 65.6 | 25.7 |
+| Active | 61.7 | 66.3 | 26.5 |
+
+Until the gate the workers wait for their site's link; their share of computing was not measured. No healthy release started an engine.
+
+**What stands in the way.** In each of the four healthy weekly releases, the last site was the control leader's, 2-4 s after the others. Its link also carries 36 routers' renewals, about 55 a second of 700 bytes
+each before headers and Raft. That is 4% or more of the scaled link, and nothing at 10 Gb/s. One drain of 1-2 s and the swap then follow. On 6 sites of 8 workers, with 18 routers, a release took 58.8 s,
+its rollback 7.8 s and a fix 29.8 s. A rollback is a drain of 1-3 s, the swap and the commit, and this work does not shorten it. With 5 saturated cores, that fix took 51 s, because decoding got no processor.
+
+**Trials.** The first run showed that the sites' trials, not the confirmation, now set the time of a busy fleet. The three changes below were measured only together.
+
+- A site whose restarting or retired worker already filled its share could not give up another one, so its trial waited up to 43 s. A proof now ignores that balance.
+- With a few workers too few, the sites took turns of two reloads each. A shortage of up to 7% for one swap now replaces them. In the queueing model of 11 sites at 76-80% with four restarting
+  workers, a rollout takes 7.1-7.4 s in place of 17.4-19.2 s, and its longest wait falls from 3.7-4.4 s to 3.3-4.1 s.
+- A site tries as soon as it has the files, if the margin allows. That leaves only the last site's drain after the gate: 5.5 s from the gate to the commit in place of 7.5 s, in the first release.
+
+They exposed that a random peak revoked a failed worker's retry, whose next turn came 4 minutes later.
+
+**Single machines**, one run each. With a site that returned cold 3 s earlier and 90 s starts, a rollout without a transfer took 25.6 s: 15 s for the reference, and one further turn. Without a reference,
+the verdict came 187 s after the command although one confirming worker was killed at 170 s.
+
+On vLLM, a corrupt confirming start served for 30 s, because no second machine had voted yet. The old code had repeated a start that contradicts its own swap, and the predicate does so again.

@@ -1,7 +1,7 @@
 # The main job under production conditions, on 12 sites of 5 workers: one resident version at 65%
 # utilization, engines that start in 180 s and swap in 4 s, prefill that keeps an engine 30% busy, no
 # client IDs, heavy BF16 fine-tunes, and origins in two sites. Bytes and bandwidth are scaled down
-# together, so that the raw transfer time is 112 s, as for 140 GB at 10 Gbit/s. It takes about 25 minutes.
+# together, so that the raw transfer time is 112 s, as for 140 GB at 10 Gbit/s. It takes about 25 minutes, 16 cores and 25 GB.
 format_version: 1
 topology:
   site_count: 12
