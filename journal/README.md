@@ -13,6 +13,7 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [commit-gate](commit-gate.md): Deciding the 70% gate from fresh reports with little control traffic.
 - [bake](bake.md): Judging a new version from a small canary.
 - [release-file](release-file.md): Engine settings, checks and previews that belong to a version.
+- [reference-table](reference-table.md): Confirming swaps during the transfer, by votes in one table.
 
 ## Control group and leases
 
@@ -23,6 +24,10 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [control-disk](control-disk.md): Keeping leases while control disks are slow.
 - [control-starvation](control-starvation.md): Paused leaders, slow router disks, and a failover during an urgent rollout.
 - [cluster-version](cluster-version.md): Upgrading control nodes in any order.
+- [site-withdrawal](site-withdrawal.md): Committing without a degraded site, and readmitting it.
+- [site-reports](site-reports.md): One reporter for each site, deltas, and the leader's work at 6,000 workers.
+- [registry-deltas](registry-deltas.md): How the registry reaches routers and workers.
+- [witness-leases](witness-leases.md): Serving without the control group: a protocol that is modelled, and not built yet.
 
 ## Routing
 
@@ -33,6 +38,8 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [hung-requests](hung-requests.md): Requests that hang engines, and releases that never answer.
 - [load-balancers](load-balancers.md): What `/readyz` means, and shared connections from a load balancer.
 - [dispatch-structure](dispatch-structure.md): Dividing the dispatch package into types with one job.
+- [ejection](ejection.md): Ejecting only the workers whose load does not explain their speed.
+- [slot-claims](slot-claims.md): Giving each freed slot to one of a site's routers, and draining beside a router that lags.
 
 ## CPU cost of a request
 
@@ -47,6 +54,8 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [parser-replay](parser-replay.md): Resuming reasoning and tool calls on vLLM.
 - [engine-supervision](engine-supervision.md): Detecting hung engines, and tracking their ports and processes.
 - [worker-engine](worker-engine.md): Verifying weights while an engine loads them.
+- [engine-lifecycle](engine-lifecycle.md): The state machine of a worker's engines, and its random test.
+- [vllm-reference](vllm-reference.md): vLLM's reference engine, what a fingerprint covers, and later versions of vLLM.
 
 ## Transfer and storage
 
@@ -61,6 +70,8 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [transfer-memory](transfer-memory.md): The memory use of a transfer.
 - [version-store](version-store.md): Turning blocks into durable, verified files.
 - [push-checks](push-checks.md): Refusing incomplete models at the push.
+- [push-during-rollout](push-during-rollout.md): Staging a version while it uploads, and finding changed files with one hash.
+- [memory-staging](memory-staging.md): Staging in shared memory, the origin's coded log, and the time of a release at real rates.
 
 ## Operations
 
@@ -68,6 +79,7 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [worker-updates](worker-updates.md): Updating all workers, and replacing dead ones.
 - [health-and-usage](health-and-usage.md): Health problems, traffic rates and usage records.
 - [operator-views](operator-views.md): Bake evidence, a client's version, slow workers and pausing.
+- [node-revocation](node-revocation.md): How a removal ends a node's certificates.
 
 ## Test methods
 
@@ -88,3 +100,4 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [verdicts](verdicts.md): The outcome of every recorded fault, caveat and loosened test.
 - [test-review](test-review.md): Whether changed tests are as strict as those that they replaced.
 - [structure-review](structure-review.md): Bugs and structural problems found by reading the code.
+- [time-table-1](time-table-1.md): Where the time goes on 720 workers at 4536d6f7.

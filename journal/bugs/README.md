@@ -10,11 +10,11 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | --- | --- | --- |
 | [B1](B001-refused-pause-splits-state.md) | A refused pause splits the control state during an upgrade | fixed |
 | [B2](B002-refused-commands-apply-on-replay.md) | Refused commands take effect when a later release replays the log | fixed |
-| [B30](B030-epoch-falls-between-keys.md) | During an upgrade from d2754fa, a client ID's epoch can fall between keys | partly fixed |
+| [B30](B030-epoch-falls-between-keys.md) | During an upgrade from d2754fa, a client ID's epoch can fall between keys | fixed |
 | [B51](B051-upgrade-stops-routers.md) | A priority key or a restore during an upgrade stops every router, and an open bake cannot pass | fixed |
 | [B129](B129-large-state-blocks-raise.md) | With a state above 8 MiB, an upgrade never reaches cluster version 5 | fixed |
 | [B263](B263-earlier-router-serves-a-reverted-group.md) | A restarted router of an earlier release serves a reverted group's epoch | fixed |
-| [B319](B319-earlier-release-relays-a-refused-override.md) | A control node of 141606f relays a refused override, and the group loses confirmed changes | open |
+| [B319](B319-earlier-release-relays-a-refused-override.md) | A control node of 141606f relays a refused override, and the group loses confirmed changes | fixed |
 
 ## Control group and recovery
 
@@ -119,6 +119,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B289](B289-restore-refuses-worker-stopped-at-the-backup.md) | After `rotate-ca`, a restore locks out an ephemeral worker that was stopped at the backup | fixed |
 | [B309](B309-rotation-omits-a-worker-that-stops.md) | `rotate-ca` does not name an ephemeral worker that stops during its wait | fixed |
 | [B318](B318-reordered-first-grant.md) | A router whose first grant arrives after a newer state answers a revoked key with `no_lease` | fixed |
+| [B390](B390-removed-node-keeps-its-certificate.md) | A removed node's certificate stays valid | fixed |
+| [B391](B391-reclaimed-spot-workers-stay-registered.md) | Reclaimed spot workers stay registered, and stall a rollback | fixed |
 
 ## Rollouts
 
@@ -195,6 +197,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B274](B274-nan-logprobs-skip-the-comparison.md) | An engine whose corrupt parameter gives NaN logprobs is never compared | fixed |
 | [B314](B314-tie-break-restarts-the-only-undrained-worker.md) | A tie-break restarts the only worker that takes requests | fixed |
 | [B317](B317-tie-break-ignores-a-drained-router.md) | A tie-break restarts the only reachable worker if the other's routers are drained | fixed |
+| [B320](B320-cutover-aborts-starts.md) | A cutover aborts every engine start in progress | fixed |
 
 ## Requests
 
@@ -251,9 +254,18 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B286](B286-first-request-has-no-receipt-timeout.md) | The first requests on a worker's link wait 35 s if the worker receives nothing | fixed |
 | [B298](B298-trial-reaches-a-dead-engine.md) | A site whose engines die together quarantines harmless streams | fixed |
 | [B300](B300-large-response-blocks-a-spill-link.md) | One large response blocks a spill link, and other requests get 503 | fixed |
-| [B301](B301-spill-backlog-ends-streams.md) | Output that exceeds a spill link's rate ends its streams | open |
+| [B301](B301-spill-backlog-ends-streams.md) | Output that exceeds a spill link's rate ends its streams | fixed |
 | [B307](B307-split-responses-hide-congestion.md) | Responses in parts hide a spill link's congestion | fixed |
 | [B312](B312-delivered-request-fails-behind-a-backlog.md) | A spilled request that a worker is generating gets 503 after 20 s of congestion | fixed |
+| [B400](B400-long-prompt-ejects-a-healthy-worker.md) | A long prompt ejects a healthy worker, and that cascades | fixed |
+| [B401](B401-usage-records-rotate-away.md) | The default rotation deletes usage records after 25 minutes | fixed |
+| [B402](B402-unknown-cache-hits-are-zero.md) | Usage records give 0 for unknown cache hits | fixed |
+| [B410](B410-unanswering-nameserver.md) | A nameserver that does not answer stops every new connection | fixed |
+| [B411](B411-haproxy-keeps-addresses.md) | `deploy/haproxy.cfg` resolves each name only at its start | fixed |
+| [B412](B412-http10-cut-stream.md) | Behind nginx, a stream that a crash cuts looks complete | fixed |
+| [B413](B413-client-certificate-expiry.md) | Nothing reports the expiry of the certificate that clients see | fixed |
+| [B414](B414-full-kv-cache.md) | A full KV cache makes queued requests fail | fixed |
+| [B415](B415-llama-responses-default-limit.md) | `/v1/responses` ignores llama-server's default token limit | fixed |
 
 ## Engines and workers
 
@@ -293,6 +305,11 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B302](B302-migrated-llama-chat-pauses-at-a-marker.md) | A migrated llama-server chat pauses for over 300 ms at a marker | open |
 | [B303](B303-resumed-stream-drops-zero-penalty.md) | A resumed llama-server stream drops a penalty of 0 | fixed |
 | [B304](B304-canceled-llama-stream-counts-events.md) | The usage record of a canceled llama-server stream that cannot resume counts events | fixed |
+| [B340](B340-start-shares-a-compile-cache.md) | A fresh start reuses code that was compiled for other weights | fixed |
+| [B341](B341-fingerprint-misses-stale-state.md) | A fingerprint misses a stale tensor, a permutation or an error in decoding | fixed |
+| [B342](B342-engine-listens-on-every-address.md) | A worker accepts an engine that listens on every address | fixed |
+| [B343](B343-client-controls-the-engine.md) | A client's `chat_template` reaches the engine | fixed |
+| [B344](B344-seeded-stream-changes.md) | A stream with a `seed` changes when it migrates or resumes | fixed |
 
 ## Models and storage
 
@@ -342,6 +359,10 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B292](B292-origin-ignores-a-restore-of-an-earlier-release.md) | After a restore under d2754fa and an upgrade, replacing the origins loses a push | fixed |
 | [B297](B297-discarded-digest-is-never-replicated.md) | After `model remove DIGEST`, origins never replicate a later push of that content | fixed |
 | [B305](B305-origin-unready-behind-an-upgraded-follower.md) | Under a leader of an earlier release, an upgraded origin is unready while a peer is down | fixed |
+| [B360](B360-guess-stops-a-stored-version.md) | An upgrade stops a fleet that serves DeepSeek-V4 | fixed |
+| [B361](B361-push-ships-secrets.md) | A push ships hidden files and the targets of outside links | fixed |
+| [B362](B362-expert-without-a-scale.md) | A push accepts an NVFP4 expert without a scale | fixed |
+| [B363](B363-architecture-without-weights.md) | A push registers an architecture that has no weights yet | fixed |
 
 ## Operator tools
 
