@@ -263,7 +263,7 @@ func TestPinDefersTheReleaseAndALoadedEngineSurvivesIt(t *testing.T) {
 	require.Never(t, func() bool { return snapshot.CheckLoaded() != nil }, 100*time.Millisecond, time.Millisecond)
 
 	unpin()
-	waitUntil(t, func() bool { _, err := os.Stat(memoryPath); return err != nil })
+	waitUntil(t, func() bool { _, err := os.Readlink(memoryPath); return err == nil })
 	require.NoError(t, snapshot.CheckUnchanged())
 	content, err := os.ReadFile(loadedPath)
 	require.NoError(t, err)

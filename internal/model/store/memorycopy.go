@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -148,13 +147,17 @@ func (c *memoryCopy) writeBlock(index int, data []byte) error {
 	})
 }
 
-// redirectLink points the link to the files on the disk, for an engine that opens a file after its load.
-func redirectLink(stored *fileSet) error {
-	return renameio.Symlink(filesDirectoryName, filepath.Join(stored.directory, memoryLinkName))
+// close frees the memory that is left, and deletes the directory.
+func (c *memoryCopy) close() {
+	c.unmapFiles()
+	if c.directory != nil {
+		c.directory.Remove()
+		c.directory = nil
+	}
 }
 
-// close frees the memory, if it has not done so yet.
-func (c *memoryCopy) close() {
+// unmapFiles ends all access to the files, and releases the reservation, if it has not done so yet.
+func (c *memoryCopy) unmapFiles() {
 	c.mutex.Lock()
 	files := c.files
 	c.files = nil
@@ -165,9 +168,6 @@ func (c *memoryCopy) close() {
 	c.buffers.Clear()
 	// A successor allocates as fast as this frees, so it need not wait.
 	c.releaseReservation()
-	if c.directory != nil {
-		c.directory.Remove()
-	}
 	for _, file := range files {
 		_ = file.Close() // The mapping is valid.
 	}

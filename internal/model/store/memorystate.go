@@ -27,6 +27,8 @@ type memoryState struct {
 	isReleaseRequested bool
 	// pinCount is the number of loads that are reading the version's directory.
 	pinCount int
+	// wasPinned means that an engine may have resolved the link to the copy.
+	wasPinned bool
 	// blocks has the verified blocks that are read from memory.
 	blocks bitset.BitSet
 	// unwritten is the subset of blocks that the disk's files lack.
@@ -51,7 +53,7 @@ func (m *memoryState) resumeDeferredBlocks() {
 
 // PinDirectory keeps the files of Directory in place until unpin is called. An engine's load needs that.
 func (t *blockTable) PinDirectory() (unpin func()) {
-	t.updateMemory(func() { t.memory.pinCount++ })
+	t.updateMemory(func() { t.memory.pinCount, t.memory.wasPinned = t.memory.pinCount+1, true })
 	return func() { t.updateMemory(func() { t.memory.pinCount-- }) }
 }
 
@@ -82,6 +84,12 @@ func (t *blockTable) isMemoryLoadable() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.memory.isLoadable()
+}
+
+func (t *blockTable) wasPinned() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.memory.wasPinned
 }
 
 func (t *blockTable) isInMemory(index int) bool {

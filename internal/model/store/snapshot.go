@@ -127,7 +127,7 @@ func (s *Snapshot) CheckUnchanged() error {
 	case phase == memoryActive:
 		return err
 	case phase == memoryAbsent && diskMetadata != nil:
-		return diskMetadata.checkFiles()
+		return errors.Join(diskMetadata.checkFiles(), s.version.memoryCopy.checkSmallFiles())
 	default:
 		return errors.Join(err, errMemoryAbandoned)
 	}

@@ -38,7 +38,11 @@ func (l writeBackLoop) run(ctx context.Context) {
 		case len(runs) > 0:
 			l.writeRuns(ctx, runs)
 		case l.releaseMemory(ctx):
-			l.memory.close()
+			if l.table.wasPinned() && l.memory.diskMetadata.Load() != nil {
+				l.memory.replaceLargeFiles(l.files)
+			} else {
+				l.memory.close()
+			}
 			return
 		default:
 			l.waitForWork(ctx)
