@@ -51,15 +51,16 @@ func (p *publication) storeAndRegister(ctx context.Context) error {
 		if err := p.storeCopiesAndReread(ctx, state); err != nil {
 			return err
 		}
+		// A bucket's listing can take seconds, so it precedes the check of the copies.
+		if err := p.model.CheckUnchanged(); err != nil {
+			return err
+		}
 		if err = p.checkHolders(ctx); err == nil {
 			break
 		}
 		if replacementCount == maxReplacementCount {
 			return fmt.Errorf("the origins keep losing version %q: %w", p.request.Name, err)
 		}
-	}
-	if err := p.model.CheckUnchanged(); err != nil {
-		return err
 	}
 	if err := p.client.Control.RegisterVersion(ctx, p.request.Name, p.model.Manifest.Digest(), p.model.TotalBytes()); err != nil {
 		return fmt.Errorf("register version %q: %w", p.request.Name, err)
