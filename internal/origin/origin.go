@@ -53,7 +53,6 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		return err
 	}
 	defer versions.Close()
-	enableWriteBuffer(versions)
 	pushes, err := loadPushLog(n.Config.DataDir, n.Logger)
 	if err != nil {
 		return err
@@ -68,6 +67,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		disk:          &diskmonitor.Monitor{FS: cmp.Or[disk.FS](dependencies.FS, disk.System{}), Directory: n.Config.DataDir, Logger: n.Logger},
 		stateReceived: wakeup.NewSignal(),
 	}
+	o.enableWriteBuffer()
 	o.desired = &desiredVersions{relay: o.relay, store: versions}
 	o.registerHandlers()
 	o.registerMetrics()

@@ -15,12 +15,17 @@ import (
 const writeBufferDivisor = 3
 
 // enableWriteBuffer lets an origin take in and relay a version faster than its disk writes. It confirms only a durable copy.
-func enableWriteBuffer(versions *store.Store) {
+func (o *origin) enableWriteBuffer() {
 	bufferBytes := semaphore.NewWeighted(int64(heapbudget.ReadMemoryCap() / writeBufferDivisor))
-	versions.EnableMemory(store.MemoryOptions{Owner: core.RoleOrigin, IsWriteBuffer: true, Reserve: func(_ context.Context, m *manifest.Manifest) (release func()) {
-		if !bufferBytes.TryAcquire(m.TotalBytes()) {
-			return nil
-		}
-		return func() { bufferBytes.Release(m.TotalBytes()) }
-	}})
+	o.store.EnableMemory(store.MemoryOptions{
+		Owner: core.RoleOrigin, IsWriteBuffer: true,
+		// Until then an operator can return to the earlier binary, which ignores a coded log.
+		CanLogBlocks: func() bool { return o.collector.state.Load().GetClusterVersion() >= core.ClusterVersion6 },
+		Reserve: func(_ context.Context, m *manifest.Manifest) (release func()) {
+			if !bufferBytes.TryAcquire(m.TotalBytes()) {
+				return nil
+			}
+			return func() { bufferBytes.Release(m.TotalBytes()) }
+		},
+	})
 }

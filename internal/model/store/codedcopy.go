@@ -2,17 +2,21 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
+const maxReplayInterval = time.Minute
+
 // WriteDecodedBlock is WriteHashedBlock for a block that the caller has decoded from coded and base. A version with
 // a write buffer logs coded, and defers the write-back of the block until it is complete. base may be nil.
 func (s *Store) WriteDecodedBlock(v *Version, index int, block manifest.HashedBlock, base *Version, coded []byte) error {
-	isLoggable := s.memory.IsWriteBuffer && base != nil && len(coded)*minLoggedRatio <= len(block.Bytes()) &&
+	isLoggable := s.memory.IsWriteBuffer && s.memory.CanLogBlocks() && base != nil && len(coded)*minLoggedRatio <= len(block.Bytes()) &&
 		checkBlockIndex(v.manifest, index) == nil && v.manifest.MatchesHashedBlock(index, block) &&
 		v.getMemoryPhase() == memoryActive && !v.HasBlock(index)
 	if isLoggable && s.logBlock(v, index, base, coded) && v.writeToMemory(index, block.Bytes(), true) {
@@ -81,17 +85,42 @@ func (t *blockTable) isLogDurableLocked() bool {
 	return t.memory.deferredBytes > 0 && t.getUnwrittenBytesLocked() == 0 && t.durability.isSynced()
 }
 
-// removeLogWhenUnused waits until the files are durable, or until the log cannot come to count as a copy.
-func (v *Version) removeLogWhenUnused(ctx context.Context) {
+// maintainLog removes the log once the files are durable, or once it cannot come to count as a copy.
+// Until then it restores from the log the blocks that the version lacks, as after the repair of a corrupt base.
+func (v *Version) maintainLog(ctx context.Context) {
 	isUnused := func() bool {
 		return v.isDurableLocked() || !v.blockTable.memory.hasCountedLog && v.blockTable.memory.phase != memoryActive
 	}
-	if v.waitUntil(ctx, isUnused) == nil {
-		v.codedLog.remove()
+	for delay := (backoff.Backoff{Min: syncRetryDelay, Max: maxReplayInterval}); ctx.Err() == nil; {
+		waitCtx, cancel := context.WithTimeout(ctx, delay.Next())
+		err := v.waitUntil(waitCtx, isUnused)
+		cancel()
+		switch {
+		case err == nil:
+			v.codedLog.remove()
+			return
+		case errors.Is(err, ErrClosed):
+			return
+		case v.canRestoreFromLog():
+			v.replayLog(ctx)
+		}
 	}
 }
 
-// replayLog writes the blocks of the log that an earlier process has left. It retries while the disk fails.
+// canRestoreFromLog reports whether the version has lost blocks that its log and an intact base may have.
+func (v *Version) canRestoreFromLog() bool {
+	v.blockTable.mutex.Lock()
+	hasLostBlocks := v.blockTable.memory.hasCountedLog && v.getMissingBytesLocked() > 0 && v.pending.None()
+	v.blockTable.mutex.Unlock()
+	baseDigest := v.codedLog.base.Load()
+	if !hasLostBlocks || baseDigest == nil {
+		return false
+	}
+	base, found := v.lookupVersion(*baseDigest)
+	return found && base.GetStatus().Durable
+}
+
+// replayLog writes the log's blocks that are not verified. It retries while the disk fails.
 func (v *Version) replayLog(ctx context.Context) {
 	base := v.codedLog.base.Load()
 	if base == nil {
@@ -99,7 +128,7 @@ func (v *Version) replayLog(ctx context.Context) {
 	}
 	_ = v.layout.repair(ctx) // A failure also fails the writes.
 	for {
-		err := v.codedLog.replay(ctx, *base, v.WriteBlock)
+		err := v.codedLog.replay(ctx, *base, v.HasBlock, v.WriteBlock)
 		if err == nil || ctx.Err() != nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -95,6 +96,18 @@ func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
 		require.Equal(t, []int{0, release.target.BlockCount() - 1}, listMissingBlocks(restored))
 		completeVersion(t, restored, release.target)
 	})
+	t.Run("power loss with a base that is repaired later", func(t *testing.T) {
+		directory := t.TempDir()
+		fileSystem.mutex.Lock()
+		require.NoError(t, fileSystem.copyDurableTree(f.directory, directory))
+		fileSystem.mutex.Unlock()
+		require.NoError(t, faultdisk.CorruptVersion(directory, release.base.Digest(), release.base.BlockCount()))
+		recovered := openStore(t, directory, store.Options{})
+		restored := stageModel(t, recovered, release.target)
+		require.NotEmpty(t, listMissingBlocks(restored))
+		completeVersion(t, stageModel(t, recovered, release.base), release.base)
+		waitUntil(t, func() bool { return restored.GetStatus().Durable })
+	})
 
 	close(fileSystem.writeGate)
 	f.waitForRelease(t, version)
@@ -120,4 +133,15 @@ func TestRemovalOfTheBaseDuringAPushEndsTheLog(t *testing.T) {
 	require.NoError(t, f.Remove(release.base.Digest()))
 	completeVersion(t, version, release.target)
 	require.True(t, version.GetStatus().Durable)
+}
+
+func TestNoCodedLogIsWrittenUntilItIsPermitted(t *testing.T) {
+	release, s := newCodedRelease(t), openStore(t, t.TempDir(), store.Options{})
+	s.EnableMemory(store.MemoryOptions{
+		Owner: "test", IsWriteBuffer: true, CanLogBlocks: func() bool { return false },
+		Reserve: func(context.Context, *manifest.Manifest) func() { return func() {} },
+	})
+	version := release.stageBlocks(t, s, 3, func() {})
+	require.Positive(t, version.GetStatus().MemoryBytes)
+	require.Empty(t, listCodedLogs(t, version))
 }

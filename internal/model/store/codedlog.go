@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -133,8 +132,8 @@ func (l *codedLog) remove() {
 	}
 }
 
-// replay decodes the log's blocks and passes them to write, which verifies them. A torn or corrupt record is no error.
-func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, write func(index int, data []byte) error) error {
+// replay decodes the log's blocks that are not stored, and passes them to write, which verifies them. A torn or corrupt record is no error.
+func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, isStored func(index int) bool, write func(index int, data []byte) error) error {
 	m := l.files.manifest
 	base := &fileSet{fs: l.files.fs, directory: filepath.Join(filepath.Dir(l.files.directory), baseDigest.String()), handles: l.files.handles}
 	var err error
@@ -146,9 +145,9 @@ func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, write fun
 		var buffers bufferpool.Pool
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(getReadConcurrency(m.BlockSize()))
-		reader := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
+		reader := io.NewSectionReader(file, 0, math.MaxInt64)
 		for ctx.Err() == nil {
-			index, coded, err := readRecord(reader, m)
+			index, coded, err := readRecord(reader, m, isStored)
 			if err != nil {
 				if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 					err = nil
@@ -171,19 +170,26 @@ func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, write fun
 	})
 }
 
-// readRecord returns io.EOF for an invalid header.
-func readRecord(reader io.Reader, m *manifest.Manifest) (index int, coded []byte, err error) {
-	var header [recordHeaderBytes]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return 0, nil, err
+// readRecord returns the next record of a block that is not stored, or io.EOF for an invalid header.
+func readRecord(reader io.ReadSeeker, m *manifest.Manifest, isStored func(index int) bool) (index int, coded []byte, err error) {
+	for {
+		var header [recordHeaderBytes]byte
+		if _, err := io.ReadFull(reader, header[:]); err != nil {
+			return 0, nil, err
+		}
+		index, length := int(binary.BigEndian.Uint32(header[:])), int(binary.BigEndian.Uint32(header[4:]))
+		if index >= m.BlockCount() || length == 0 || length > m.BlockSize() {
+			return 0, nil, io.EOF
+		}
+		if !isStored(index) {
+			coded = make([]byte, length)
+			_, err = io.ReadFull(reader, coded)
+			return index, coded, err
+		}
+		if _, err := reader.Seek(int64(length), io.SeekCurrent); err != nil {
+			return 0, nil, err
+		}
 	}
-	index, length := int(binary.BigEndian.Uint32(header[:])), int(binary.BigEndian.Uint32(header[4:]))
-	if index >= m.BlockCount() || length == 0 || length > m.BlockSize() {
-		return 0, nil, io.EOF
-	}
-	coded = make([]byte, length)
-	_, err = io.ReadFull(reader, coded)
-	return index, coded, err
 }
 
 // uncheckedReader is the manifest.ModelReader of files whose rehash may not have begun.

@@ -37,7 +37,7 @@ func openMemoryStore(t *testing.T, isWriteBuffer bool) *memoryFixture {
 func (f *memoryFixture) open(t *testing.T, fileSystem disk.FS, isWriteBuffer bool) {
 	t.Helper()
 	f.Store = openStore(t, f.directory, store.Options{FS: fileSystem})
-	f.EnableMemory(store.MemoryOptions{Owner: "test", IsWriteBuffer: isWriteBuffer, Reserve: func(context.Context, *manifest.Manifest) func() {
+	f.EnableMemory(store.MemoryOptions{Owner: "test", IsWriteBuffer: isWriteBuffer, CanLogBlocks: func() bool { return isWriteBuffer }, Reserve: func(context.Context, *manifest.Manifest) func() {
 		f.reservedCount.Add(1)
 		return func() { f.reservedCount.Add(-1) }
 	}})

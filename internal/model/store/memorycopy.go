@@ -40,6 +40,8 @@ type MemoryOptions struct {
 	// IsWriteBuffer means that a version is complete only once it is durable, which also frees its memory.
 	// Otherwise a verified memory copy is complete, and stays until Version.ReleaseMemory.
 	IsWriteBuffer bool
+	// CanLogBlocks is required with IsWriteBuffer. While it is false, no block goes to a coded log.
+	CanLogBlocks func() bool
 }
 
 // EnableMemory must precede the first call of Stage. It frees the memory that a killed process has left.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/shm"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
@@ -27,6 +28,8 @@ type Version struct {
 	*blockWriter
 	scanner     *blockScanner
 	reservation *spaceReservation
+	// lookupVersion finds another version of the store.
+	lookupVersion func(core.Digest) (*Version, bool)
 
 	// isVerifiedInPageCache is set by Snapshot.MarkLocked.
 	isVerifiedInPageCache atomic.Pointer[func() bool]
@@ -42,7 +45,7 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	faults := &faultRecorder{manifest: m, table: table, counters: s.counters, logger: logger}
 	layout := &fileLayout{files: files, table: table, faults: faults, logger: logger}
 	return &Version{
-		manifest: m, files: files, codedLog: openCodedLog(files), blockTable: table, faults: faults, layout: layout,
+		manifest: m, files: files, codedLog: openCodedLog(files), blockTable: table, faults: faults, layout: layout, lookupVersion: s.Lookup,
 		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults},
 		blockWriter: &blockWriter{manifest: m, files: files, table: table, faults: faults, layout: layout},
 		scanner:     &blockScanner{manifest: m, budget: s.scans},
@@ -70,7 +73,7 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 	syncs := syncLoop{v.blockWriter, v.codedLog}
 	resolver := pendingResolver{blockWriter: v.blockWriter, scanner: v.scanner, reservation: v.reservation, plan: plan}
 	v.blockTable.memory.hasCountedLog = v.codedLog.base.Load() != nil
-	v.background.Go(func() { v.removeLogWhenUnused(ctx) })
+	v.background.Go(func() { v.maintainLog(ctx) })
 	v.background.Go(func() { syncs.run(ctx) })
 	if hasFiles {
 		v.background.Go(func() {
