@@ -191,7 +191,11 @@ func (t transition) setTarget(kind controlv1.RolloutKind, version *controlv1.Ver
 		reason := describeSupersession(name)
 		if t.isRolloutQueued() && name != current {
 			// The rollback is not directed at the queued version, so this reason must not mark it as withdrawn.
-			reason = fmt.Sprintf("it waited for %s, which is rolled back to %s: `gulmora rollout start %s` starts it again", current, name, staging.GetVersion())
+			remedy := fmt.Sprintf("`gulmora rollout start %s` starts it again", staging.GetVersion())
+			if staging.GetUpload() != nil {
+				remedy = controlapi.UploadRemedy
+			}
+			reason = fmt.Sprintf("it waited for %s, which is rolled back to %s: %s", current, name, remedy)
 		}
 		t.abortStaging(reason)
 	}
