@@ -18,7 +18,7 @@ Every check started from a weights file.
 ## Fix
 
 Any architecture counts, listed or not. A file may be weights unless it is empty, text, an image, a tokenizer, a trainer's state or a tensor file without tensors.
-It belongs to the nearest directory above it with a `config.json`. A listed architecture that has no layer is refused too.
+It belongs to the nearest directory above it with a `config.json`. A subdirectory that repeats the top level's architecture needs no weights, because a download of `*.json` and `*.safetensors` leaves an `onnx/config.json`. A listed architecture that has no layer is refused too.
 
 ## Verification
 

@@ -35,6 +35,9 @@ func CheckCheckpoint(model manifest.ModelReader, directory string) error {
 func inspectCheckpoints(model manifest.ModelReader, tensors [][]tensor.Tensor) (defects, suspicions []error) {
 	directories := groupByDirectory(model)
 	hasWeights := findDirectoriesWithWeights(model, directories, tensors)
+	// A subdirectory with the top level's architecture is another format of that model, whose weights a download may omit.
+	topConfig, _ := readConfig(model, directories["."]) // The loop reports the error.
+	isOmittedFormat := func(name string) bool { return hasWeights["."] && name == topConfig.getArchitecture() }
 	for _, directory := range slices.Sorted(maps.Keys(directories)) {
 		files := directories[directory]
 		if _, hasConfig := files[configFileName]; !hasConfig && directory != "." {
@@ -45,8 +48,10 @@ func inspectCheckpoints(model manifest.ModelReader, tensors [][]tensor.Tensor) (
 		if err = cmp.Or(err, configErr, checkDuplicates(model, fileIndexes, tensors)); err != nil {
 			defects = append(defects, err)
 		} else if name := config.getArchitecture(); name != "" && !hasWeights[directory] {
-			suspicions = append(suspicions, fmt.Errorf("%q names the architecture %q, but no file beside it has weights: wait until the checkpoint is written",
-				path.Join(directory, configFileName), name))
+			if !isOmittedFormat(name) {
+				suspicions = append(suspicions, fmt.Errorf("%q names the architecture %q, but no file beside it has weights: wait until the checkpoint is written",
+					path.Join(directory, configFileName), name))
+			}
 		} else if err := checkTensorNames(model, config, fileIndexes, tensors); err != nil {
 			suspicions = append(suspicions, fmt.Errorf("%q: %w", model.Files()[fileIndexes[0]].Path, err))
 		}

@@ -39,3 +39,12 @@ func TestWeightsOfAnyFormatPass(t *testing.T) {
 		require.Zero(t, checkFiles(t, modelFiles{"config.json": unlistedConfig, "pooling/config.json": "{}", path: content}), path)
 	}
 }
+
+// A download of only *.json and *.safetensors leaves the configurations of a repository's other formats.
+func TestConfigurationOfAnotherFormatOfTheSameModelPasses(t *testing.T) {
+	files := newCheckpointFiles(t, "Llama", "", llamaCheckpoint)
+	files["onnx/config.json"] = files["config.json"]
+	require.Zero(t, checkFiles(t, files))
+	files["draft/config.json"] = unlistedConfig
+	requireSuspicion(t, files, `"draft/config.json" names`)
+}
