@@ -109,9 +109,9 @@ func (v *Version) maintainLog(ctx context.Context) {
 
 // canRestoreFromLog reports whether the version has lost blocks that its log and an intact base may have.
 func (v *Version) canRestoreFromLog() bool {
-	v.blockTable.mutex.Lock()
+	v.mutex.Lock()
 	hasLostBlocks := v.blockTable.memory.hasCountedLog && v.getMissingBytesLocked() > 0 && v.pending.None()
-	v.blockTable.mutex.Unlock()
+	v.mutex.Unlock()
 	baseDigest := v.codedLog.base.Load()
 	if !hasLostBlocks || baseDigest == nil {
 		return false
