@@ -43,10 +43,11 @@ func (c *Coordinator) ListAbsentWorkers() (workers []*controlv1.Member) {
 }
 
 // indexReportedWorkers returns the names of the workers that any running router of site reports, or nil if it has no such router.
+// A router counts only once this leader has a list of its workers, which deltas alone do not give it.
 func (l *leader) indexReportedWorkers(site string, now clock.Instant) (reported map[string]bool) {
 	for router := range l.routers {
 		view := l.findRunningView(router, now)
-		if view == nil || controlapi.FindMember(l.getRegistry(), router).GetSite() != site {
+		if view == nil || !view.knowsWorkers || controlapi.FindMember(l.getRegistry(), router).GetSite() != site {
 			continue
 		}
 		if reported == nil {
