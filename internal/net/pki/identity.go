@@ -44,8 +44,10 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		if !attribute.Type.Equal(identity.getGenerationAttribute()) {
 			continue
 		}
-		var err error
-		if identity.Generation, err = strconv.ParseUint(fmt.Sprint(attribute.Value), 10, 64); err != nil {
+		// An external authority may put other text in a node's dnQualifier, which then has generation 0.
+		if generation, err := strconv.ParseUint(fmt.Sprint(attribute.Value), 10, 64); err == nil {
+			identity.Generation = generation
+		} else if !identity.Role.IsNode() {
 			return Identity{}, fmt.Errorf("generation of %s: %w", identity, err)
 		}
 	}
