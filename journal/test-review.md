@@ -332,3 +332,18 @@ All 319 cases ran once, seven at a time on 12 shared cores, with no violation. T
 | `site/wave/partition-inbound` | Five streams ended with `worker_failed` in the window after the recovery. | The partition cut them while they ran on the last workers with the old version. They waited for `rollout_queue_timeout`, as documented, which outlasted the fault by 7 s. |
 
 The swap suite found one stale test: since the push knows Llama's tensors, it refused the incomplete checkpoint that `TestSwapSuiteChangedProfilesRestart` wants the engine to refuse. That release now has an architecture that only vLLM lists.
+
+## The control group's tests since 4536d6f7
+
+A model that wrote none of them reviewed these changes.
+
+| Change | Check | Verdict |
+| --- | --- | --- |
+| The simulation's availability rule reads only the reporters' lists. | It intersects fewer lists, so it counts at least as many workers as visible. A site has none only while no reporter has renewed for 3 s. | As strict |
+| Three mutations follow the new text of `gate.go`. | Each removes the same rule. All eight mutations of that file are caught within 140 seeds. | As strict |
+| The operator withdraws sites in a third of its commands, and reports are deltas, so every pinned seed has another trace. | With their fixes reverted, seeds 4001593, 5059765, 5031015 and 5099642 pass. The other four were not checked, and their bugs have tests without a seed. | Less strict. B315 and B316 now have tests without a seed, which fail without their fixes. The first seed tested the checker, and is deleted too. |
+| The tests of running nodes of cluster versions 3 and 4 are deleted. | Such nodes are refused. The tests of a reverted group and of an election keep their cases for present routers. | Justified |
+| `TestRefusedCommandsStayRefusedThroughEveryRelease` stops the fleet for its last upgrade. | It has the same logs and assertions. | As strict |
+| The mixed group's registries are compared without their log index, node revocations and reference flags. | The leader changes those by itself after the raise. The members' whole states must still be equal. | Justified |
+| `TestJoinedWorkerRenewsItsCertificateUntilItIsRemoved` expects `is revoked`. | The call still fails, and `TestNoRefusalAdvisesRemovingARunningWorker` keeps the earlier refusal. | As strict |
+| `degraded-site.yaml` is new. | It has the target of 15 s, and allows no failure at another site. A leader's crash gets 25 s. | Stricter |

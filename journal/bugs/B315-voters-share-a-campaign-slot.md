@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the simulation of 9d99af9
-- **Tests:** `TestVotersElectALeaderAlthoughOnlyOneKnowsOfItsPromotion` in `internal/control/simulation`
+- **Tests:** `TestVotersHaveDistinctCampaignSlotsAlthoughOneLacksAPromotion` in `internal/control/consensus`
 - **Changelog:** A control group that loses its leader just after a member's promotion no longer stays without one while a majority runs.
 - **Upgrade step:** none
 - **Cost:** It needs this release on every control node.
@@ -24,5 +24,5 @@ A first guess was that the promotion's commit index had not reached the disk. Wr
 
 ## Verification
 
-The seed fails without the fix. On real processes, no leader was elected within 25 s in 4 of 6 trials before the fix, in 3 of 5 with 141606f, in 3 of 12 with a mixed group, and in none of 72 with the fix.
+The test fails without the fix, as did the seed at 9d99af9. On real processes, no leader was elected within 25 s in 4 of 6 trials before the fix, in 3 of 5 with 141606f, in 3 of 12 with a mixed group, and in none of 72 with the fix.
 The median of ordinary failovers is unchanged, at 1.86 s against 1.87 s.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the simulation of 9d99af9
-- **Tests:** `TestRestoreOutlastsAPausedLeaderThatHasLostItsQuorum` in `internal/control/simulation`
+- **Tests:** `TestOverrideOutlastsALeaderThatHasOnlyDelayedMessagesOfItsQuorum` in `internal/control/consensus`
 - **Changelog:** none: no release discarded an override for a leader's later changes.
 - **Upgrade step:** none
 - **Cost:** none
@@ -23,4 +23,4 @@ A leader calls its refusal final only once a majority of the voters has answered
 
 ## Verification
 
-Both seeds fail without the fix. The case was not run on real processes.
+The test fails without the fix, as did both seeds at 9d99af9. The case was not run on real processes.

@@ -216,6 +216,19 @@ func TestOverrideOutlastsALeaderThatHasLostItsQuorum(t *testing.T) {
 	cluster.requireValues("x", recoveryValue)
 }
 
+func TestOverrideOutlastsALeaderThatHasOnlyDelayedMessagesOfItsQuorum(t *testing.T) {
+	cluster := overrideBehindPartition(t, "command")
+	// b answers no poll, as if it had stopped and its earlier Raft messages were still in flight.
+	cluster.isDropped = func(recipient core.NodeName, message Message) bool {
+		return (recipient == "b" || message.From == "b") && (message.Raft == nil || recipient == "c" || message.From == "c")
+	}
+	cluster.runFor(10 * time.Second)
+	require.True(t, cluster.getStatus("a").IsLeader)
+	cluster.killNodes("b")
+	cluster.runFor(15 * time.Second)
+	cluster.requireValues("x", recoveryValue)
+}
+
 func TestOverrideOfARecoveryIsNotForeignOnceThatRecoveryHasChangedTheGroupID(t *testing.T) {
 	cluster := startTestCluster(t, "a", "b", "c")
 	cluster.commitValue("found n")

@@ -79,26 +79,6 @@ func TestUndoDirectlyAfterACutoverWaitsForItsWorkers(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRecoveryMayKeepAWaveThatOnlyAPausedLeaderKnowsAsCommitted(t *testing.T) {
-	t.Parallel()
-	_, err := Run(4001593, nil)
-	require.NoError(t, err)
-}
-
-func TestVotersElectALeaderAlthoughOnlyOneKnowsOfItsPromotion(t *testing.T) {
-	t.Parallel()
-	_, err := Run(5059765, nil)
-	require.NoError(t, err)
-}
-
-func TestRestoreOutlastsAPausedLeaderThatHasLostItsQuorum(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{5031015, 5099642} {
-		_, err := Run(seed, nil)
-		require.NoError(t, err)
-	}
-}
-
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
 func runSeeds(t *testing.T, count uint64, faults []string) Statistics {
 	var mutex sync.Mutex
