@@ -5,7 +5,7 @@
 - **Tests:** `TestEphemeralWorkerThatDiesIsUnregisteredAndOneThatWasPausedReturns` in `test/access`; `TestLeavingWorkerIsOutsideTheGateUntilItStartsAgain` in `internal/control/state`
 - **Changelog:** An ephemeral worker leaves the gate when its shutdown begins, and the leader unregisters one that dies. A join at its address waits for that.
 - **Upgrade step:** none
-- **Cost:** An ephemeral worker that is paused or cut off for over 10 s leaves the registry, and registers again when it runs.
+- **Cost:** An ephemeral worker that is paused or cut off for over 10 s leaves the registry, and registers again when it runs. One of 4536d6f7 does so at its next certificate renewal, within 5 minutes.
 
 ## Symptom
 
