@@ -29,7 +29,8 @@ type Pace struct {
 	StreamCount          float32                `protobuf:"fixed32,2,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	// The prompts and the output of the open streams, in bytes.
 	ContextSize float32 `protobuf:"fixed32,3,opt,name=context_size,json=contextSize,proto3" json:"context_size,omitempty"`
-	// The prompts that the engine may have been prefilling, in bytes. It is 0 if the engine only decoded.
+	// The prompts that the engine may have been prefilling, in bytes. It is 0 if the engine only decoded,
+	// and infinite if they could explain any interval.
 	PrefillSize   float32 `protobuf:"fixed32,4,opt,name=prefill_size,json=prefillSize,proto3" json:"prefill_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,6 +18,10 @@ const (
 	maxEjection = 2 * time.Minute
 	// slowPaceLimit is the number of slow paces, without a normal one between them, that eject a worker.
 	slowPaceLimit = 3
+	// probationPaceCount consecutive paces above the limit, whatever explains them, put a worker on probation.
+	// That ends with a normal pace, or probationDuration after the last one.
+	probationPaceCount = 2
+	probationDuration  = 5 * time.Second
 	// intervalTolerance is the excess over the median that is never slow.
 	intervalTolerance = 20 * time.Millisecond
 	// loadMargin is the multiple of the interval that a worker's load explains, up to which it is not slow.
@@ -36,8 +40,13 @@ type Pace struct {
 	StreamCount, ContextSize, PrefillSize float64
 }
 
+func (p Pace) hasUnboundedPrefill() bool { return math.IsInf(p.PrefillSize, 1) }
+
 // boundInterval returns the longest interval that the engine of p can have under the load of other, in seconds. It may be infinite.
 func (p Pace) boundInterval(other Pace) float64 {
+	if other.hasUnboundedPrefill() {
+		return math.Inf(1)
+	}
 	getRatio := func(own, larger float64) float64 {
 		if larger <= own {
 			return 1
@@ -52,7 +61,11 @@ type Health struct {
 	// pace is the latest, and has no Interval if that is unknown. EjectOutliers judges it once.
 	pace      Pace
 	isPaceNew bool
-	slowCount int
+	// baseline is the latest pace without prefill that was near the median. It has no Interval if there was none.
+	baseline Pace
+	// excessCount is the consecutive paces above the limit, and slowCount those of them that the load does not explain.
+	excessCount, slowCount int
+	probationEndsAt        time.Time
 	// rampStart is in the future while the worker is ejected.
 	rampStart    time.Time
 	lastEjection time.Duration
@@ -67,6 +80,12 @@ func (h *Health) SetPace(pace Pace) { h.pace, h.isPaceNew = pace, pace.Interval 
 
 // IsEjected reports whether the worker is to be used only as a last resort.
 func (h *Health) IsEjected(now time.Time) bool { return now.Before(h.rampStart) }
+
+// IsOnProbation reports whether the worker should get a request only if no other of its site can take it. A slow engine
+// accumulates streams and prompts, which would explain its pace for as long as more arrive.
+func (h *Health) IsOnProbation(now time.Time) bool {
+	return h.excessCount >= probationPaceCount && now.Before(h.probationEndsAt)
+}
 
 // GetWeight returns the value for Worker.Weight.
 func (h *Health) GetWeight(now time.Time) float64 {
@@ -124,12 +143,19 @@ func judgePaces(now time.Time, workers []*Health, factor float64) {
 		if interval > median {
 			explained = max(explained, explainInterval(worker, measured))
 		}
-		// Operators see the interval that the worker would have at the median's load.
-		worker.speed.addWindow(now, max(time.Duration(float64(interval)*median.Seconds()/explained), min(interval, median)))
-		switch {
-		case interval <= limit || worker.IsEjected(now):
-			worker.slowCount = 0
-		case interval.Seconds() > loadMargin*explained:
+		if !worker.pace.hasUnboundedPrefill() {
+			// Operators see the interval that the worker would have at the median's load.
+			worker.speed.addWindow(now, max(time.Duration(float64(interval)*median.Seconds()/explained), min(interval, median)))
+		}
+		if worker.pace.PrefillSize == 0 && interval.Seconds() <= loadMargin*median.Seconds() {
+			worker.baseline = worker.pace
+		}
+		if interval <= limit || worker.IsEjected(now) {
+			worker.excessCount, worker.slowCount = 0, 0
+			continue
+		}
+		worker.excessCount, worker.probationEndsAt = worker.excessCount+1, now.Add(probationDuration)
+		if interval.Seconds() > loadMargin*explained {
 			worker.slowCount++
 		}
 	}
@@ -137,6 +163,7 @@ func judgePaces(now time.Time, workers []*Health, factor float64) {
 
 // explainInterval returns the longest interval that a healthy engine can have under the load of worker, in seconds.
 // Each healthy peer gives such a bound. The lower quartile of those is tight, and depends on no single peer of a large site.
+// The worker's baseline gives another, which is tighter if it has always had more load than its peers.
 func explainInterval(worker *Health, measured []*Health) float64 {
 	bounds := make([]float64, 0, maxPeerCount)
 	for index := 0; index < len(measured); index += (len(measured) + maxPeerCount - 1) / maxPeerCount {
@@ -144,9 +171,12 @@ func explainInterval(worker *Health, measured []*Health) float64 {
 			bounds = append(bounds, peer.pace.boundInterval(worker.pace))
 		}
 	}
-	if len(bounds) == 0 {
-		return math.Inf(1)
+	bound := math.Inf(1)
+	if worker.baseline.Interval > 0 {
+		bound = worker.baseline.boundInterval(worker.pace)
 	}
-	slices.Sort(bounds)
-	return bounds[(len(bounds)-1)/4]
+	if slices.Sort(bounds); len(bounds) > 0 {
+		bound = min(bound, bounds[(len(bounds)-1)/4])
+	}
+	return bound
 }

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -69,6 +70,33 @@ func TestOnlyANormalPaceClearsSlowOnes(t *testing.T) {
 		require.Empty(t, observePaces(now, workers, 1, pace))
 		require.Equal(t, expected, observePaces(now, workers, 1, newPaces(100)...))
 	}
+}
+
+func TestBaselineBoundsAWorkerThatHasAlwaysHadMoreLoad(t *testing.T) {
+	now := time.Now()
+	for interval, expected := range map[time.Duration][]int{65 * time.Millisecond: nil, 120 * time.Millisecond: {2}} {
+		workers := newHealths(3, now)
+		require.Empty(t, observePaces(now, workers, 1, append(newPaces(25, 25), Pace{Interval: 30 * time.Millisecond, StreamCount: 40, ContextSize: 4e5})...))
+		require.Equal(t, expected, observePaces(now, workers, slowPaceLimit, append(newPaces(25, 25), Pace{Interval: interval, StreamCount: 60, ContextSize: 6e5})...))
+	}
+}
+
+func TestLongPrefillCausesProbationButNoEjection(t *testing.T) {
+	now := time.Now()
+	workers, paces := newHealths(3, now), newPaces(400, 25, 25)
+	for index := range paces {
+		paces[index].PrefillSize = math.Inf(1)
+	}
+	observePaces(now, workers, probationPaceCount-1, paces...)
+	require.False(t, workers[0].IsOnProbation(now))
+	require.Empty(t, observePaces(now, workers, 9, paces...))
+	require.True(t, workers[0].IsOnProbation(now))
+	require.False(t, workers[1].IsOnProbation(now))
+	require.False(t, workers[0].IsOnProbation(now.Add(probationDuration)))
+	require.Zero(t, workers[0].GetTokenInterval(now))
+
+	observePaces(now, workers, 1, newPaces(25)...)
+	require.False(t, workers[0].IsOnProbation(now))
 }
 
 func TestOneSlowWorkerOfALargeSiteIsEjected(t *testing.T) {

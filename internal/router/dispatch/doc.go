@@ -39,7 +39,7 @@
 //
 // A new worker's weight rises from 10% to 100% in balance.RampDuration. A worker is
 // ejected after three slow paces that its load does not explain (see balance.EjectOutliers), and each repeated
-// ejection lasts twice as long. A worker that drains a version accepts resumptions. It gets a
+// ejection lasts twice as long. One on probation is its site's last choice before spill. A worker that drains a version accepts resumptions. It gets a
 // new request only if no worker of the site has the version ready, and no rollout waits for it.
 //
 // The leader drains the workers with the last names first. Streams that cannot migrate

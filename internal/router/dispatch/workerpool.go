@@ -76,9 +76,16 @@ func (p *workerPool) chooseHealthyWorker(request *slotRequest) placement {
 	if request.purpose == spill.PurposeStart && p.areFreeSlotsClaimed(request.digest, request.now) {
 		return placement{isBusy: true}
 	}
-	return p.chooseWorker(request, func(candidate *worker) bool {
+	isEligible := func(candidate *worker) bool {
 		return candidate.isReady(request.digest) && candidate.isHealthy(request.now)
-	})
+	}
+	isOnProbation := func(candidate *worker) bool { return candidate.health.IsOnProbation(request.now) }
+	if slices.ContainsFunc(p.members, isOnProbation) {
+		if chosen := p.chooseWorker(request, func(candidate *worker) bool { return isEligible(candidate) && !isOnProbation(candidate) }); chosen.upstream != nil {
+			return chosen
+		}
+	}
+	return p.chooseWorker(request, isEligible)
 }
 
 // chooseLastResort considers every worker that can serve request.

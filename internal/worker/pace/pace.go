@@ -3,10 +3,11 @@
 //
 // A prefill chunk delays every stream of its engine by an amount that depends on the prefix cache,
 // which a worker cannot see. The Meter therefore prefers the steps without any prefill. If it gets
-// too few, it uses those with little prefill, and it never uses the others (journal/ejection.md).
+// too few, it uses those with little prefill, and else reports the others with an infinite prefill (journal/ejection.md).
 package pace
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 const (
 	bytesPerToken = 4
-	// A Pace covers at least minStepCount steps, and windowDuration if they had no prefill, or else twice that.
+	// A Pace covers at least minStepCount steps, and windowDuration if they had no prefill, twice that with little, and else four times.
 	minStepCount   = 3
 	windowDuration = 500 * time.Millisecond
 	// maxPrefillSize is about one chunk, within which a token's cost does not depend on its position.
@@ -74,8 +75,8 @@ type Meter struct {
 	unstreamedSize    int
 	unstreamedBacklog float64
 	// startedSize is the prompts of all requests so far.
-	startedSize              int64
-	decodeOnly, lightPrefill window
+	startedSize                            int64
+	decodeOnly, lightPrefill, heavyPrefill window
 }
 
 // Request is the Meter's state for one request. Its zero value is a request that has ended.
@@ -149,9 +150,10 @@ func (m *Meter) EndRequest(now time.Time, ended *Request, end *workerv1.End) (me
 }
 
 // addResponse spreads the prefills that overlapped an unstreamed response over its tokens.
+// Its mean lags behind a change of the engine's speed, so open streams take precedence.
 func (m *Meter) addResponse(now time.Time, ended *Request, end *workerv1.End) *workerv1.Pace {
 	tokenCount := float64(end.GetCompletionTokenCount())
-	if tokenCount < minResponseTokenCount || end.GetErrorCode() != workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+	if m.decodingCount > 0 || tokenCount < minResponseTokenCount || end.GetErrorCode() != workerv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		return nil
 	}
 	sampled := m.getIntervalLoad(ended)
@@ -179,11 +181,19 @@ func (m *Meter) addSample(now time.Time, duration time.Duration, tokenCount, ste
 	case sampled.prefillSize == 0:
 		m.decodeOnly.addSample(now, duration, tokenCount, stepCount, sampled)
 		if measured = m.decodeOnly.takePace(now, windowDuration); measured != nil {
-			m.lightPrefill = window{}
+			m.lightPrefill, m.heavyPrefill = window{}, window{}
 		}
 	case sampled.prefillSize <= maxPrefillSize:
 		m.lightPrefill.addSample(now, duration, tokenCount, stepCount, sampled)
-		measured = m.lightPrefill.takePace(now, 2*windowDuration)
+		if measured = m.lightPrefill.takePace(now, 2*windowDuration); measured != nil {
+			m.heavyPrefill = window{}
+		}
+	default:
+		sampled.prefillSize = math.Inf(1)
+		m.heavyPrefill.addSample(now, duration, tokenCount, stepCount, sampled)
+		if measured = m.heavyPrefill.takePace(now, 4*windowDuration); measured != nil {
+			m.decodeOnly, m.lightPrefill = window{}, window{} // Their samples are out of date.
+		}
 	}
 	return measured
 }

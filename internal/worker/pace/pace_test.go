@@ -1,6 +1,8 @@
 package pace
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +60,38 @@ func (e *testEngine) requirePaces(t *testing.T, expected time.Duration, hasPrefi
 	}
 }
 
-func TestStepsOfALongPrefillAreIgnored(t *testing.T) {
+// takePrefillPaces requires that the paces so far are those of a long prefill, and removes them.
+func (e *testEngine) takePrefillPaces(t *testing.T) {
+	t.Helper()
+	e.requirePaces(t, prefillStep, true)
+	for _, measured := range e.paces {
+		require.True(t, math.IsInf(float64(measured.GetPrefillSize()), 1))
+	}
+	e.paces = nil
+}
+
+func TestLongPrefillDiscardsEarlierSteps(t *testing.T) {
+	e := newTestEngine()
+	e.runSteps(10, decodeStep, 1)
+	long := e.startRequest(longPrompt, true)
+	e.runSteps(20, prefillStep, 1)
+	e.EndRequest(e.now, long, nil)
+	e.runSteps(1, prefillStep, 1)
+	e.takePrefillPaces(t)
+	e.runSteps(20, 4*decodeStep, 1)
+	e.requirePaces(t, 4*decodeStep, false)
+}
+
+func TestOpenStreamsPrecedeUnstreamedResponses(t *testing.T) {
+	e := newTestEngine()
+	for range 5 {
+		unstreamed := e.startRequest(4000, false)
+		e.now = e.now.Add(100 * decodeStep)
+		require.Nil(t, e.EndRequest(e.now, unstreamed, &workerv1.End{CompletionTokenCount: 100}))
+	}
+}
+
+func TestStepsOfALongPrefillHaveAnInfinitePrefillSize(t *testing.T) {
 	for name, endPrefill := range map[string]func(*testEngine, *Request){
 		"first token":  func(e *testEngine, long *Request) { e.RecordTokens(e.now, long, 1) },
 		"cancellation": func(e *testEngine, long *Request) { e.EndRequest(e.now, long, nil) },
@@ -70,7 +103,7 @@ func TestStepsOfALongPrefillAreIgnored(t *testing.T) {
 			// The last chunk's step still delays the tokens that follow.
 			endPrefill(e, long)
 			e.runSteps(1, prefillStep, 1)
-			require.Empty(t, e.paces)
+			e.takePrefillPaces(t)
 			e.runSteps(60, decodeStep, 1)
 			e.requirePaces(t, decodeStep, false)
 		})
@@ -81,8 +114,10 @@ func TestPrefillOfAnUnstreamedRequestEndsAfterItsLastPossibleChunk(t *testing.T)
 	e := newTestEngine()
 	e.startRequest(longPrompt, false)
 	e.runSteps(longPrompt/(4*minChunkSize), prefillStep, 1)
-	require.Empty(t, e.paces)
-	e.runSteps(longPrompt/minChunkSize+60, decodeStep, 1)
+	e.takePrefillPaces(t)
+	e.runSteps(longPrompt/minChunkSize, decodeStep, 1)
+	e.paces = slices.DeleteFunc(e.paces, func(measured *workerv1.Pace) bool { return math.IsInf(float64(measured.GetPrefillSize()), 1) })
+	e.runSteps(60, decodeStep, 1)
 	e.requirePaces(t, decodeStep, false)
 }
 
