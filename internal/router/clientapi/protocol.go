@@ -22,6 +22,9 @@ func (s tlsSocket) Write(data []byte) (int, error)  { return s.tlsConn.Write(dat
 func (s tlsSocket) CloseWrite() error               { return s.tlsConn.CloseWrite() }
 func (s tlsSocket) Close() error                    { return s.tlsConn.Close() }
 
+// UsesTLS implements http1server.Conn.
+func (s *socket) UsesTLS() bool { return s.tlsConn != nil }
+
 // http2Writer is the responseWriter for HTTP/2.
 type http2Writer struct{ *http2server.Stream }
 

@@ -106,16 +106,16 @@ func expectsContinue(request *http.Request) bool {
 	return httpguts.HeaderValuesContainsToken(request.Header["Expect"], "100-continue")
 }
 
-// supportsChunks departs from RFC 9112 for an HTTP/1.0 request with "Connection: close", which only HTTP/1.1 defines. nginx
+// supportsChunks departs from RFC 9112 for an HTTP/1.0 request over TLS with "Connection: close". nginx
 // sends that by default, and decodes chunks. It takes a reset beneath TLS for the end of a body, so nothing else shows it a crash.
-func supportsChunks(request *http.Request) bool {
-	return request.ProtoAtLeast(1, 1) || httpguts.HeaderValuesContainsToken(request.Header["Connection"], "close")
+func (c *connection) supportsChunks(request *http.Request) bool {
+	return request.ProtoAtLeast(1, 1) || c.UsesTLS() && httpguts.HeaderValuesContainsToken(request.Header["Connection"], "close")
 }
 
 func (c *connection) callHandler(request *http.Request) outcome {
 	isHTTP11 := request.ProtoAtLeast(1, 1)
 	writer := &ResponseWriter{
-		stream: c.newStream(supportsChunks(request), request.Close || !isHTTP11),
+		stream: c.newStream(c.supportsChunks(request), request.Close || !isHTTP11),
 		isHead: request.Method == http.MethodHead,
 	}
 	// A proxy forwards the first header, but usually removes the second.

@@ -30,6 +30,8 @@ type Conn interface {
 	CloseWrite() error
 	// SetResetOnClose selects whether closing the connection, or the death of the process, resets it.
 	SetResetOnClose(isReset bool)
+	// UsesTLS reports whether Read and Write pass through TLS.
+	UsesTLS() bool
 	// GetBacklogSize returns the size of the backlog in bytes.
 	GetBacklogSize() int
 	// WaitForBacklog returns once the backlog is empty or the connection is closed.

@@ -48,6 +48,7 @@ func (c *memoryConn) Write(data []byte) (int, error) {
 }
 
 func (c *memoryConn) SetResetOnClose(bool) {}
+func (c *memoryConn) UsesTLS() bool        { return false }
 func (c *memoryConn) CloseWrite() error    { return nil }
 func (c *memoryConn) GetBacklogSize() int  { return 0 }
 func (c *memoryConn) WaitForBacklog()      { <-c.backlogSent }
@@ -263,6 +264,14 @@ func TestStreamHasNoTimeoutUntilItsEnd(t *testing.T) {
 			require.Empty(t, client.canceled)
 		})
 	}
+}
+
+func TestPlaintextHTTP10StreamHasNoChunks(t *testing.T) {
+	runClient(t, func(t *testing.T, client *testClient) {
+		client.sendText("GET /stream HTTP/1.0\r\nConnection: close\r\n\r\n")
+		(<-client.streams).WriteBody([]byte("text"), true)
+		require.Regexp(t, "\r\n\r\ntext$", client.takeOutput())
+	})
 }
 
 func TestDisconnectCancelsAStream(t *testing.T) {
