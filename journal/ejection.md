@@ -50,6 +50,31 @@ Real processes with `timing: batched` and Mooncake's lengths. "Before" is the sa
 The runs of 77 s and 79 s were starved by tests on the same cores. The cap of a fifth never applied, so it has no gain of its own here.
 The aim of 8 s after the rollout is missed. The likely cause is that each router sees only its own prefills: in simulation the p99 is 5.5 s with one router and 8.9 s with four.
 
+## Probation
+
+Independent testing found that the bound alone misses a busy worker ([B440](bugs/B440-busy-slow-worker-is-never-ejected.md)). A slow engine accumulates streams and
+prompts. It then has no step without a prefill, and its load explains any interval. The routers therefore remove the explanation: after two paces above the limit, of any kind,
+a worker gets only the requests that no other can take. That moves no stream and causes no spill, so it needs no cap.
+
+Real processes, 5 or 6 workers, one of them 4 times slower for 30 s. Each cell is one run, and gives the time to its ejection.
+
+| Traffic for each worker, and timing | Windows of 4536d6f7 | The bound | With probation |
+| --- | --- | --- | --- |
+| 40 prompts of 1,155 tokens a second, `fixed` | 1.8 s | never | 7.7 s |
+| 5 of 12,000 tokens, `fixed` | 1.6 s | never | 7.4 s |
+| 15 of 1,155 tokens, `batched` | 1.5 s | never | 4.3 s |
+| Mooncake's trace, `batched` | | 5.7 s | 6.3 s |
+| Half unstreamed with 8,000 tokens, `batched` | 3.2 s | never | 20 s; 11 s with the baseline |
+| The same, `fixed` | 2.3 s | never | never, but on probation after 5 s |
+| All unstreamed, `batched` | 8.2 s | 27-30 s | 17 s |
+| All unstreamed, `fixed` | 23 s | 26 s | 29 s |
+
+The baseline is the worker's own latest normal pace. Unstreamed requests are packed on few workers, whose peers have a quarter of their load and so give no useful bound.
+The last three rows miss the aim of 15 s. An unstreamed response shows its speed only at its end, and its prompt counts as a prefill for as long as chunks of 512 tokens would need.
+Taking a later request's first token for the end of that prefill would be faster, but assumes that the engine prefills in order of arrival.
+
+Probation can take a conversation from its cache. With agents on 12 workers and a rollout, one run each completed 4,526 requests without it and 4,581 with it, and neither had an ejection.
+
 ## Wrong guesses
 
 - That ignoring prefills is enough. Reading the rates of the full-size run showed that it would blind the check there.

@@ -50,6 +50,8 @@ The limit on migrations shows on two sites, in a run that is mostly a drain: 7.7
 | CPU of all workers | 136, 137 s | 174 s | 160 s |
 
 The workers' figure includes their new measurement of token intervals. At 65%, where few requests queue, it rose from 103 to 119 s.
+On 12 workers the rise was 11-12% with a rollback, and 4-8% without, which is 0.2% of a core for each worker. In a profile, reading claims and waking for them
+explain most of it, and the measurement of intervals 1%. Only fewer claims would lower it, at the cost of the order between routers.
 This site is too small to starve a router with either design.
 
 ## Wrong guesses
