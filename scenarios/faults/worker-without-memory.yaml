@@ -13,3 +13,5 @@ matrix:
       timeline: [{name: fault, fault: {kind: failing_sync}}]
     - name: corrupt-files
       timeline: [{name: fault, until: null, fault: {kind: corrupt_files, version: v2}}]
+    - name: corrupt-writes
+      timeline: [{name: fault, fault: {kind: corrupt_writes}}]
