@@ -78,10 +78,10 @@ func findOfferedVersion(capacity *routerv1.Capacity, digest core.Digest, purpose
 
 // findOfferedSlots is false unless capacity offers digest for purpose.
 func findOfferedSlots(capacity *routerv1.Capacity, digest core.Digest, purpose Purpose) (slotCount int64, isOffered bool) {
-	switch version := findOfferedVersion(capacity, digest, purpose); {
-	case purpose == PurposeLowPriority:
+	switch version := findOfferedVersion(capacity, digest, purpose); purpose {
+	case PurposeLowPriority:
 		return version.GetIdleSlots(), version != nil
-	case purpose == PurposeMigration:
+	case PurposeMigration:
 		return version.GetMigrationSlots(), version != nil
 	default:
 		return version.GetSpareSlots(), version != nil

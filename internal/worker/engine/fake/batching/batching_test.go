@@ -26,14 +26,13 @@ func runStep(s *Scheduler[*int]) time.Duration {
 	return duration
 }
 
-func runSequences(s *Scheduler[*int], sequences ...*Sequence[*int]) (total time.Duration) {
+func runSequences(s *Scheduler[*int], sequences ...*Sequence[*int]) {
 	for _, added := range sequences {
 		s.AddSequence(added)
 	}
-	for duration := runStep(s); duration > 0; duration = runStep(s) {
-		total += duration
+	for duration := time.Hour; duration > 0; {
+		duration = runStep(s)
 	}
-	return total
 }
 
 func TestPrefillChunksDelayOpenSequences(t *testing.T) {
