@@ -24,8 +24,8 @@ The code did not shrink: with the reference engine it is about 270 lines longer.
 - **A swapped engine waits without a timeout.** The leader names the engines that must restart. A timer in each worker would restart half of the fleet at once
   whenever a reference is slow. Without a record of its scope, as under a leader of cluster version 5, a worker starts an engine, so it never depends on an old leader's verdict.
 - **The probe and the release's checks precede the wait**, so an engine serves in the same pass in which the table arrives.
-- **A wrong answer of an unconfirmed swap is reported at once**, and becomes a fresh start only if the table then rejects that swap. Holding it back until the
-  verdict would cost a start for every bad release in a fleet without a reference. The price is that a stale swap which also fails a check can abort a good release.
+- **A wrong answer of an unconfirmed swap waits for the verdict.** At first it was reported at once, so a stale swap that also failed a check blocked a good release
+  ([B452](bugs/B452-stale-swap-fails-a-good-release.md)). It still is in a scope with a confirmed swap and no reference, where the wait would cost a start for every bad release.
 - **Every swap takes a whole fingerprint.** B26 had rejected that, because it adds a request of eight decode steps to each outage. Without it, an engine with another history than
   the confirming one passed although it was wrong. The fake engine's fingerprint takes no time, so the lab's figures omit this cost.
 - **Only the checks are canceled** when a version leaves the plan. A planner that changes its mind during a swap therefore costs nothing.

@@ -130,6 +130,23 @@ func CountWitnesses(consensus *controlv1.Consensus, kind controlv1.LoadKind) (co
 	return count
 }
 
+// FindLoad returns worker's earliest reported load of kind for the version with digest, or nil.
+func FindLoad(worker *controlv1.WorkerReport, digest []byte, kind controlv1.LoadKind) *controlv1.EngineLoad {
+	for _, load := range worker.GetLoads() {
+		if load.GetKind() == kind && bytes.Equal(load.GetDigest(), digest) {
+			return load
+		}
+	}
+	return nil
+}
+
+// HasConfirmedSwap reports whether a swap to version has equaled an independent load.
+func HasConfirmedSwap(version *controlv1.VersionRecord) bool {
+	return slices.ContainsFunc(version.GetAccepted(), func(consensus *controlv1.Consensus) bool {
+		return CountWitnesses(consensus, controlv1.LoadKind_LOAD_KIND_SWAP) > 0
+	})
+}
+
 // EncodeLoadReport returns load as an element of WorkerReport.loads. It omits a fingerprint that tells
 // the leader nothing new, because the reports of a whole site share each lease renewal.
 func EncodeLoadReport(desired *controlv1.DesiredState, load *controlv1.EngineLoad) *controlv1.EngineLoad {

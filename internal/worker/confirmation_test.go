@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/release"
@@ -85,17 +86,59 @@ func TestAbortOfAnUnconfirmedSwapCostsNoStart(t *testing.T) {
 	})
 }
 
+// addConfirmedSwap records that a swap to the first version has equaled an independent load.
+func (f *fixture) addConfirmedSwap() {
+	f.desired.ReferenceTable[0].Versions[0].Accepted[0].Witnesses = []*controlv1.Witness{{Worker: "other", Kind: controlv1.LoadKind_LOAD_KIND_SWAP}}
+}
+
+// startOnlyCheck passes after a start of pushStaleSwap's version, and fails after a swap to it.
+const startOnlyCheck = "checks: [{name: first, request: {prompt: Hi}, expect: '^[0-7]'}]"
+
+func TestWrongAnswerOfAStaleSwapDoesNotFailAGoodRelease(t *testing.T) {
+	for name, hasReference := range map[string]bool{"first swap of the scope": false, "reference": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
+				f.startSwappableVersion()
+				if hasReference {
+					f.desired.ReferenceTable[0].HasQualifiedReference = true
+					f.addConfirmedSwap()
+				}
+				v2 := f.pushStaleSwap(enginetest.Files{release.FileName: []byte(startOnlyCheck)})
+				f.swapUnconfirmed(v2)
+				f.confirmVersion(v2).IsAgreed = true
+				f.sendDesiredState()
+				require.Never(t, func() bool { return f.getVersionReport(v2).GetState() == stateFailed }, 2*loadDelay, 10*time.Millisecond)
+				require.Equal(t, stateReady, f.getVersionReport(v2).GetState())
+				require.False(t, f.isSwapped(v2))
+			})
+		})
+	}
+}
+
+func TestWrongAnswerOfASwapCountsOnceTheTableAcceptsThatSwap(t *testing.T) {
+	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
+		v1, wrong := f.startSwappableVersion(), f.pushWrongRelease()
+		f.swapUnconfirmed(wrong)
+		f.confirmVersion(wrong)
+		f.sendDesiredState()
+		require.Contains(t, f.waitForState(wrong, stateFailed).GetError(), "check `sum`")
+		f.requireLoadTime(v1, swapDelay)
+	})
+}
+
 func TestWrongAnswerOfARejectedSwapGetsAFreshStart(t *testing.T) {
 	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
 		f.startSwappableVersion()
-		v2 := f.pushStaleSwap(enginetest.Files{release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]")})
+		f.addConfirmedSwap()
+		v2 := f.pushStaleSwap(enginetest.Files{release.FileName: []byte(startOnlyCheck)})
 		f.setTarget(v2, workerName)
-		f.waitForState(v2, stateFailed)
+		f.waitUntil(func() bool { return len(f.listLoads(v2, controlv1.LoadKind_LOAD_KIND_SWAP)) > 0 })
+		state := f.getVersionReport(v2).GetState()
+		expectedfailure.Run(t, "B452", func(t require.TestingT) { require.Equal(t, stateLoading, state) })
 		f.confirmVersion(v2).IsAgreed = true
 		f.sendDesiredState()
-		time.Sleep(5 * loadDelay)
-		require.Len(t, f.listLoads(v2, controlv1.LoadKind_LOAD_KIND_START), 1, "only the wrong answer of a start is final")
-		require.Contains(t, f.getVersionReport(v2).GetError(), "check `sum`")
+		f.waitForState(v2, stateReady)
+		require.False(t, f.isSwapped(v2))
 	})
 }
 
@@ -200,5 +243,28 @@ func TestReferenceLoadsEachVersionOnceAndNeverServes(t *testing.T) {
 		f.setReferenceRole(false)
 		f.requireReadyAfter(v2, time.Now(), loadDelay)
 		require.Nil(t, f.status.Load().GetReport().GetReference())
+	})
+}
+
+func TestReferenceWhoseLoadFailsReportsItOnceAndRestarts(t *testing.T) {
+	const swapTimeout = 10 * time.Second
+	runWithFixture(t, func(config *Config) {
+		enableSwaps(config)
+		config.Engine.SwapTimeout, config.Engine.Fake.ReferenceLoadDelay = swapTimeout, new(2*swapTimeout)
+	}, func(t *testing.T, f *fixture) {
+		v1 := f.startSwappableVersion()
+		f.setReferenceRole(true)
+		f.waitUntil(func() bool { return len(f.listLoads(v1, controlv1.LoadKind_LOAD_KIND_REFERENCE)) > 0 })
+		failed := f.listLoads(v1, controlv1.LoadKind_LOAD_KIND_REFERENCE)[0]
+		require.Contains(t, failed.GetError(), "load into the reference")
+		require.Nil(t, failed.GetFingerprint())
+		require.Nil(t, f.status.Load().GetReport().GetReference().GetScope(), "the process must stop")
+
+		time.Sleep(3 * loadDelay)
+		require.NotNil(t, f.status.Load().GetReport().GetReference().GetScope())
+		require.Empty(t, f.status.Load().GetReport().GetReference().GetError())
+		require.Equal(t, failed.GetId(), f.listLoads(v1, controlv1.LoadKind_LOAD_KIND_REFERENCE)[0].GetId())
+		f.setReferenceRole(false)
+		f.requireReadyAfter(v1, time.Now(), loadDelay)
 	})
 }

@@ -208,12 +208,16 @@ func TestCutoverDuringAStartFinishesItAndThenSwaps(t *testing.T) {
 	}
 }
 
+func (f *fixture) pushWrongRelease() *controlv1.Version {
+	return f.pushFiles("wrong", enginetest.Files{
+		"weights": make([]byte, versionSize), release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]"),
+	})
+}
+
 func TestReleaseThatFailsItsChecksIsSwappedOut(t *testing.T) {
 	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-		v1 := f.startSwappableVersion()
-		wrong := f.pushFiles("wrong", enginetest.Files{
-			"weights": make([]byte, versionSize), release.FileName: []byte("checks: [{name: sum, request: {prompt: Hi}, expect: xyz}]"),
-		})
+		v1, wrong := f.startSwappableVersion(), f.pushWrongRelease()
+		f.addConfirmedSwap()
 		f.setTarget(wrong, workerName)
 		require.Contains(t, f.waitForState(wrong, stateFailed).GetError(), "check `sum`")
 		f.requireLoadTime(v1, swapDelay)

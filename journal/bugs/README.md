@@ -198,6 +198,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B314](B314-tie-break-restarts-the-only-undrained-worker.md) | A tie-break restarts the only worker that takes requests | fixed |
 | [B317](B317-tie-break-ignores-a-drained-router.md) | A tie-break restarts the only reachable worker if the other's routers are drained | fixed |
 | [B320](B320-cutover-aborts-starts.md) | A cutover aborts every engine start in progress | fixed |
+| [B450](B450-reference-blocks-the-gate.md) | Beside a reference engine, one faulty worker blocks the gate of a site of four | fixed |
+| [B451](B451-one-worker-confirms-without-end.md) | One worker repeats the confirmation of a stale swap without end | fixed |
+| [B452](B452-stale-swap-fails-a-good-release.md) | A stale swap that fails a release check blocks a good release | partly fixed |
 
 ## Requests
 

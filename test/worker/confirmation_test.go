@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 func TestNewReleaseStartsEnginesOnlyWithoutAReferenceAndItsRollbackNone(t *testing.T) {
@@ -63,4 +64,20 @@ func TestNewReleaseStartsEnginesOnlyWithoutAReferenceAndItsRollbackNone(t *testi
 			require.InDelta(t, startCount+test.expectedStartCount, countStarts(), 0)
 		})
 	}
+}
+
+func TestSitesOfOneWorkerTakeTurnsToConfirmAStaleSwap(t *testing.T) {
+	t.Parallel()
+	layout := labtest.NewTopology()
+	layout.WorkerCount = 1
+	layout.Settings = topology.Settings{core.RoleWorker: yamlfile.Settings{}.
+		With("resident_version_limit", 1).With("engine.fake.load_delay", "2s").With("engine.fake.swap_delay", "500ms")}
+	lab := labtest.Start(t, labtest.Options{Topology: layout, KeepEmpty: true})
+	lab.Run(t, "model", "push", enginetest.Files{"weights": {1}}.WriteDirectory(t), "--name", "old")
+	_, err := lab.Operator.RollOutVersion(t.Context(), "old")
+	require.NoError(t, err)
+	stale := enginetest.Files{"weights": {9}, fake.DefectFileName: []byte(fake.DefectStaleSwap)}
+	lab.Run(t, "model", "push", stale.WriteDirectory(t), "--name", "stale")
+	lab.Run(t, "rollout", "start", "stale")
+	require.Contains(t, lab.Run(t, "status"), "differed from a fresh start")
 }

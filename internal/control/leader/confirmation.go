@@ -38,7 +38,7 @@ func (a assessment) markUnconfirmedWorkers(fleet *measuredFleet) {
 			case isSwapping && forecast.swap.GetDuration() == nil:
 				forecast.incoming = cmp.Or(record.GetSwapDuration().AsDuration(), startDuration)
 			}
-			if confirmation != swapcheck.ConfirmationComplete {
+			if confirmation != swapcheck.ConfirmationComplete && (isStarting || !forecast.hasVoted) {
 				worker.UnconfirmedScope = string(scope.GetProfile()) + scope.GetPlatform()
 				worker.IsConfirmationImminent = confirmation == swapcheck.ConfirmationImminent && record.GetSwapDuration() != nil
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/planner"
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -24,6 +25,8 @@ type loadForecast struct {
 	swap *controlv1.LoadForecast
 	// next is the report's forecast for the incoming version or, if the worker has that loaded, for another one. It may be nil.
 	next *controlv1.LoadForecast
+	// hasVoted means that the worker has both swapped to the incoming version and started it, so a further load of it confirms nothing.
+	hasVoted bool
 }
 
 func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount]*controlv1.WorkerVersion) loadForecast {
@@ -36,7 +39,11 @@ func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount
 	if !swap.GetSwaps() {
 		swap = nil
 	}
+	hasLoad := func(kind controlv1.LoadKind) bool {
+		return controlapi.FindLoad(report, versions[planner.Incoming].GetDigest(), kind) != nil
+	}
 	return loadForecast{
+		hasVoted:     hasLoad(controlv1.LoadKind_LOAD_KIND_SWAP) && hasLoad(controlv1.LoadKind_LOAD_KIND_START),
 		incoming:     versions[planner.Incoming].GetLoadForecast().GetDuration().AsDuration(),
 		sameProfile:  report.GetNextLoad().GetDuration().AsDuration(),
 		otherVersion: forecast,

@@ -40,7 +40,7 @@ func (j *Job) GetConfirmation(desired *controlv1.DesiredState, scope *controlv1.
 	record := controlapi.FindScopeRecord(desired, scope)
 	version := controlapi.FindVersionRecord(record, digest)
 	switch {
-	case slices.ContainsFunc(version.GetAccepted(), func(consensus *controlv1.Consensus) bool { return controlapi.CountWitnesses(consensus, kindSwap) > 0 }):
+	case controlapi.HasConfirmedSwap(version):
 		return ConfirmationComplete
 	case len(version.GetFreshStarts()) > 0:
 		return ConfirmationByStart
@@ -60,14 +60,12 @@ func (j *Job) countReferences(record *controlv1.ScopeRecord, digest []byte) (loa
 		return 0, 0
 	}
 	for _, worker := range j.references {
-		index := slices.IndexFunc(worker.Report.GetLoads(), func(load *controlv1.EngineLoad) bool {
-			return load.GetKind() == kindReference && bytes.Equal(load.GetDigest(), digest)
-		})
+		load := controlapi.FindLoad(worker.Report, digest, kindReference)
 		switch engine := worker.Report.GetReference(); {
 		case engine.GetError() != "" || !controlapi.IsSameScope(engine.GetScope(), record.GetScope()):
-		case index < 0 && controlapi.FindWorkerVersion(worker.Report, digest).GetState() != controlv1.VersionState_VERSION_STATE_FAILED:
+		case load == nil && controlapi.FindWorkerVersion(worker.Report, digest).GetState() != controlv1.VersionState_VERSION_STATE_FAILED:
 			loadingCount++
-		case index >= 0 && worker.Report.GetLoads()[index].GetError() == "":
+		case load != nil && load.GetError() == "":
 			loadedCount++
 		}
 	}

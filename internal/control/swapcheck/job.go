@@ -60,6 +60,8 @@ type Job struct {
 	waits timerSet[rowKey]
 	// overload runs while the load needs the reference workers.
 	overload timerSet[struct{}]
+	// gateBlocks runs for each reference worker whose site meets the gate only with it.
+	gateBlocks timerSet[gateKey]
 	// selectableAt is the earliest time at which a worker becomes a reference.
 	selectableAt clock.Instant
 }
@@ -85,6 +87,7 @@ func (j *Job) ComputeUpdate(fleet Fleet, now clock.Instant) *controlv1.UpdateRef
 	j.absences.endRound()
 	j.waits.endRound()
 	j.overload.endRound()
+	j.gateBlocks.endRound()
 	if len(update.GetRecords())+len(update.GetRoles()) == 0 {
 		return nil
 	}

@@ -97,7 +97,7 @@ func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) 
 			return controlapi.IsSameScope(scope.scope, engine.GetScope()) && (scope.stored.GetBanReason() != "" || hasFailed(scope.stored.GetReferenceFailures(), &worker))
 		})
 		switch {
-		case isUseless || engine.GetError() != "":
+		case isUseless || engine.GetError() != "" || j.isNeededBySite(fleet, worker):
 			names = append(names, worker.getName())
 		case isOverloaded && worker.Slots > 0:
 			// The next round counts its slots.
@@ -130,15 +130,14 @@ func (j *Job) selectReferences(fleet Fleet, scopes []*scopeView) (selected []*Wo
 		candidates := scope.listReferenceCandidates()
 		for range scope.countMissingReferences(j.references) {
 			candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
-				return worker.Slots >= spareSlots || sites[worker.Member.GetSite()].servingCount <= minSiteWorkerCount || slices.Contains(selected, worker)
+				return worker.Slots >= spareSlots || !sites[worker.Member.GetSite()].canSpare(worker) || slices.Contains(selected, worker)
 			})
 			if len(candidates) == 0 {
 				break
 			}
 			worker := slices.MinFunc(candidates, sites.compareCandidates)
 			selected, spareSlots = append(selected, worker), spareSlots-worker.Slots
-			sites[worker.Member.GetSite()].servingCount--
-			sites[worker.Member.GetSite()].referenceCount++
+			sites[worker.Member.GetSite()].addReference(worker)
 		}
 	}
 	return selected
@@ -173,6 +172,20 @@ type siteLoad struct {
 	servingCount, referenceCount int
 	// originCount is 0 or 1.
 	originCount int
+	// servingSlots and registeredSlots are the two sides of the gate, if every serving worker verifies the next version.
+	servingSlots, registeredSlots int64
+}
+
+// canSpare reports whether the site keeps enough workers, and still meets the gate, if worker becomes a reference.
+func (s *siteLoad) canSpare(worker *Worker) bool {
+	slots := controlapi.GetGateSlots(worker.Member)
+	return s.servingCount > minSiteWorkerCount && controlapi.MeetsGate(s.servingSlots-slots, s.registeredSlots-slots)
+}
+
+func (s *siteLoad) addReference(worker *Worker) {
+	slots := controlapi.GetGateSlots(worker.Member)
+	s.servingCount, s.referenceCount = s.servingCount-1, s.referenceCount+1
+	s.servingSlots, s.registeredSlots = s.servingSlots-slots, s.registeredSlots-slots
 }
 
 // siteLoads is keyed by the site's name.
@@ -183,6 +196,7 @@ func (f Fleet) measureSites() (sites siteLoads, spareSlots float64) {
 	sites, spareSlots = siteLoads{}, -(1+f.SlackShare)*f.StreamCount-deviationCount*math.Sqrt(f.StreamCount)
 	for _, member := range f.Desired.GetRegistry().GetMembers() {
 		site := cmp.Or(sites[member.GetSite()], &siteLoad{})
+		site.registeredSlots += controlapi.GetGateSlots(member)
 		if sites[member.GetSite()] = site; member.GetRole() == string(core.RoleOrigin) {
 			site.originCount = 1
 		}
@@ -192,6 +206,7 @@ func (f Fleet) measureSites() (sites siteLoads, spareSlots float64) {
 			site.referenceCount++
 		} else if worker.Slots > 0 && controlapi.IsReady(controlapi.FindWorkerVersion(worker.Report, f.Desired.GetCurrent().GetDigest())) {
 			site.servingCount++
+			site.servingSlots += controlapi.GetGateSlots(worker.Member)
 			spareSlots += worker.Slots
 		}
 	}

@@ -15,7 +15,7 @@ type State string
 const (
 	StateStarting State = "starting"
 	StateSwapping State = "swapping"
-	// StateConfirming holds a validated version, and waits for the reference table.
+	// StateConfirming holds a version whose checks have ended, and waits for the reference table.
 	StateConfirming State = "confirming"
 	StateServing    State = "serving"
 	// StateDraining still accepts streams, because routers learn of a drain later.
@@ -47,6 +47,8 @@ type Engine struct {
 	Load *controlv1.EngineLoad
 	// profile is that of the version for which the engine was started. For a serving engine it is zero until that version is prepared.
 	profile core.Digest
+	// wrongAnswer is the failed check of the latest load, or nil. It keeps a confirming engine from serving.
+	wrongAnswer error
 	// wasCommitted means that the version has been the current or the previous one during the start, so that its start is known to end.
 	wasCommitted bool
 }

@@ -66,6 +66,14 @@ func (g Goal) maySwapLater(engine *Engine, digest core.Digest) bool {
 		(isUnprepared || g.hasProfile(digest, engine.profile[:])) && PermitsSwap(g.Desired, engine.profile, digest)
 }
 
+// isSwapPresumedCorrect reports whether a wrong answer of engine's unconfirmed swap counts against the release: only
+// a fresh start could confirm the swap, and a swap of the scope has equaled one. Each bad release would otherwise cost that start.
+func (g Goal) isSwapPresumedCorrect(engine *Engine) bool {
+	record := controlapi.FindScopeRecord(g.Desired, engine.Scope)
+	return !record.GetHasQualifiedReference() && len(controlapi.FindVersionRecord(record, engine.Version[:]).GetAccepted()) == 0 &&
+		slices.ContainsFunc(record.GetVersions(), controlapi.HasConfirmedSwap)
+}
+
 // describeStart copies to a starting engine what it must still know after later commits have retired its version.
 func (g Goal) describeStart(engine *Engine) {
 	if version, isStaged := g.Versions[engine.Version]; isStaged {

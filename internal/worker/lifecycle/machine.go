@@ -83,15 +83,16 @@ func (m *Machine) HandleResult(now time.Time, id EngineID, result Result) {
 }
 
 func (m *Machine) endLoad(now time.Time, engine *Engine, result Result) {
-	switch attempt := m.findAttempt(engine.Version); {
+	engine.wrongAnswer = nil
+	switch {
 	case result.Err == nil:
-		attempt.recordSuccess()
+		m.findAttempt(engine.Version).recordSuccess()
 		engine.setState(now, StateConfirming)
 	case result.Fault == FaultNone:
 		engine.setState(now, StateIdle)
 	case result.Fault == FaultRelease:
-		attempt.recordFailure(now, result.Err, result.Fault)
-		engine.setState(now, StateIdle)
+		engine.wrongAnswer = result.Err
+		engine.setState(now, StateConfirming)
 	default:
 		m.failEngine(now, engine, Effect{Cause: result.Err})
 	}

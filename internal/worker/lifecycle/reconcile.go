@@ -55,6 +55,9 @@ func (m *Machine) directLoadedEngine(now time.Time, goal Goal, engine *Engine) {
 		m.failEngine(now, engine, Effect{Cause: errors.New(reason)})
 	case judgment == controlapi.JudgmentReject, judgment == controlapi.JudgmentRestart && isPlanned && !engine.AcceptsStreams():
 		m.restartEngine(now, engine, errors.New(reason))
+	case engine.State == StateConfirming && engine.wrongAnswer != nil && (judgment == controlapi.JudgmentServe || goal.isSwapPresumedCorrect(engine)):
+		m.findAttempt(engine.Version).recordFailure(now, engine.wrongAnswer, FaultRelease)
+		engine.setState(now, StateIdle)
 	case engine.State == StateConfirming && shouldServe:
 		m.beginAction(now, engine, StateServing, ActionOffer)
 	case engine.State == StateConfirming && !isPlanned:
