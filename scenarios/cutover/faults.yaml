@@ -22,6 +22,8 @@ windows: [{name: other-sites, max_failed: 0}]
 cooldown: 25s
 matrix:
   - - {name: one-step, model: {swap_delay: 4s}}
+    # Without reference engines, fresh starts confirm the swap.
+    - {name: confirmed, model: {swap_delay: 4s}, timeline: [{name: reference-loss, at: 1s, targets: [reference_workers], fault: {kind: crash}}]}
     - {name: waves, traffic: {client_ids: {fraction: 1}}}
     - name: confirmed-waves
       model: {swap_delay: 4s}
