@@ -17,7 +17,7 @@ The router passes unknown fields to the engine.
 
 ## Fix
 
-It refuses the fields that vLLM's and SGLang's request types have for templates, code, serialized tensors, adapters' paths and cache transfers. vLLM merges `chat_template_kwargs` into its own arguments, so that object is checked too.
+It refuses the fields that vLLM's and SGLang's request types have for templates, code, serialized tensors, adapters' paths and cache transfers. vLLM merges `chat_template_kwargs` into its own arguments, so that object is checked too, and so is `vllm_xargs`, from which its KV connector reads `kv_transfer_params`.
 Dropping the fields would have answered another request than the client's. A list of allowed fields would refuse each new sampling option of an engine.
 
 ## Verification

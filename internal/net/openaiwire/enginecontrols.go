@@ -18,10 +18,14 @@ type engineControls struct {
 	LogitsProcessors          isSet     `json:"logits_processors"`
 	CustomLogitProcessor      isSet     `json:"custom_logit_processor"`
 	LoRAPath                  isSet     `json:"lora_path"`
-	PromptEmbeds              isSet     `json:"prompt_embeds"`
+	PromptEmbeds              isPresent `json:"prompt_embeds"`
 	KVTransferParams          isSet     `json:"kv_transfer_params"`
 	ECTransferParams          isSet     `json:"ec_transfer_params"`
 	BootstrapHost             isSet     `json:"bootstrap_host"`
+	VLLMExtraArguments        struct {
+		// vLLM passes the top-level field to its KV connector as a member of this object.
+		KVTransferParams isPresent `json:"kv_transfer_params"`
+	} `json:"vllm_xargs"`
 }
 
 func (b *requestBody) checkEngineControls() *RequestError {
@@ -46,6 +50,7 @@ func (b *requestBody) checkEngineControls() *RequestError {
 		{b.Messages.hasTensor, "messages", loadReason},
 		{b.Input.hasTensor, "input", loadReason},
 		{bool(b.KVTransferParams), "kv_transfer_params", hostReason},
+		{bool(b.VLLMExtraArguments.KVTransferParams), "vllm_xargs.kv_transfer_params", hostReason},
 		{bool(b.ECTransferParams), "ec_transfer_params", hostReason},
 		{bool(b.BootstrapHost), "bootstrap_host", hostReason},
 	} {

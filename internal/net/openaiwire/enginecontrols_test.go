@@ -29,6 +29,8 @@ func TestClientsCannotControlAnEngine(t *testing.T) {
 			prompts + `"lora_path":"a"`:                                    "lora_path",
 			prompts + `"prompt_embeds":"AA=="`:                             "prompt_embeds",
 			prompts + `"kv_transfer_params":{"do_remote_prefill":true}`:    "kv_transfer_params",
+			prompts + `"prompt_embeds":""`:                                 "prompt_embeds",
+			prompts + `"vllm_xargs":{"kv_transfer_params":""}`:             "vllm_xargs.kv_transfer_params",
 			prompts + `"ec_transfer_params":{"a":1}`:                       "ec_transfer_params",
 			prompts + `"bootstrap_host":"a"`:                               "bootstrap_host",
 			`"messages":` + tensorTurn:                                     "messages",
@@ -39,6 +41,6 @@ func TestClientsCannotControlAnEngine(t *testing.T) {
 			require.Equal(t, parameter, err.Parameter, members)
 		}
 		parseValidRequest(t, endpoint, `{"messages":[{"role":"user","content":[{"type":"text","text":"\"image_embeds\":1"}]}],"prompt":"hi","input":"hi","chat_template":null,`+
-			`"chat_template_kwargs":{"enable_thinking":true},"mm_processor_kwargs":{"size":{"longest_edge":9},"fps":2},"logits_processors":[],"kv_transfer_params":null}`)
+			`"chat_template_kwargs":{"enable_thinking":true},"mm_processor_kwargs":{"size":{"longest_edge":9},"fps":2},"logits_processors":[],"kv_transfer_params":null,"vllm_xargs":{"a":1}}`)
 	}
 }
