@@ -62,8 +62,8 @@ always cancel there.
 
 The first form's time seemed to be arithmetic, and was the allocator. No GPU was available, so the size of an accelerator's chunk is a guess.
 
-Digests of the two methods differ, so the platform names the method. Upgraded workers form a scope of their own, and no stored fingerprint can
-contradict them. A ban of the earlier scope does not carry over: the stricter comparison repeats it before any swapped engine serves.
+Digests of the two methods differ, so the platform first named the method, and upgraded workers formed a scope of their own. The new comparison was expected
+to repeat any ban of the earlier scope. It did not after a small release ([B460](bugs/B460-upgrade-lifts-a-swap-ban.md)). The platform is unchanged again, which is safe because the table takes no earlier digest.
 
 ## Scratch buffers
 

@@ -4,7 +4,7 @@
 - **Found by:** injected faults at 4536d6f7
 - **Tests:** `TestDescribeFingerprintDifference` in `internal/controlapi`; `TestReferenceOnVLLM` in `internal/worker/engine/openai`
 - **Changelog:** Every comparison of two engines includes the tensors that they derive from the weights, is sensitive to the order of values, and judges decoding separately.
-- **Upgrade step:** none: upgraded vLLM workers have a new platform name, so their fingerprints are never compared with earlier ones
+- **Upgrade step:** none: the reference table takes no fingerprint from 4536d6f7
 - **Cost:** A fingerprint has two requests, with 19 steps in place of 8.
 
 ## Symptom

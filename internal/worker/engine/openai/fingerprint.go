@@ -15,7 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 )
 
-// A change of these constants needs a new METHOD_VERSION in the plugin's fingerprint.py.
+// The reference table stores fingerprints, so a change of these constants or of the plugin's digests needs a new cluster version.
 const (
 	// The fingerprint's prompt spans several blocks of the KV cache, and its decode steps have kernels and graphs of their own.
 	fingerprintPromptLength = 160

@@ -2,7 +2,9 @@ package openai
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -91,7 +94,7 @@ func TestReferenceOnVLLM(t *testing.T) {
 		actual, err := f.reference.GetPlatform(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
-		require.NotRegexp(t, `^vLLM [^,]*, PyTorch [^,]*, cpu$`, actual, "that is the platform of the earlier fingerprints")
+		require.Regexp(t, `^vLLM [^,]*, PyTorch [^,]*, cpu$`, actual, "the bans that 4536d6f7 stored have this platform")
 	})
 	t.Run("a healthy swap equals it", func(t *testing.T) {
 		describeAnswers(t, f.loaded)
@@ -111,6 +114,19 @@ func TestReferenceOnVLLM(t *testing.T) {
 			require.Regexp(t, expected, f.compareSwap(t))
 		})
 	}
+	t.Run("closure after a small release", func(t *testing.T) {
+		const relativeChange = 0.003
+		original, changed := f.versions, server.GenerateModel(2)
+		defer func() { f.versions = original }()
+		for value := range slices.Chunk(findTensor(changed, "model.layers.1.self_attn.o_proj.weight"), 4) {
+			binary.LittleEndian.PutUint32(value, math.Float32bits(math.Float32frombits(binary.LittleEndian.Uint32(value))*(1+relativeChange)))
+		}
+		f.versions = [2]*store.Version{original[1], changed.StageComplete(t, enginetest.OpenStore(t))}
+		setDerivedFault(t, "closure")
+		difference := f.compareSwap(t)
+		require.NotEqual(t, takeFingerprint(t, f.reference).GetLogprobs(), takeFingerprint(t, f.loaded).GetLogprobs())
+		expectedfailure.Run(t, "B461", func(t require.TestingT) { require.NotEmpty(t, difference) })
+	})
 	t.Run("process-cache", func(t *testing.T) {
 		// A reference has other weights than the fleet when it fills the cache.
 		require.NoError(t, f.reference.LoadVersion(t.Context(), server.GenerateModel(3).StageComplete(t, enginetest.OpenStore(t))))

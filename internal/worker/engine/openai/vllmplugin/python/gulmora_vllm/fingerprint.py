@@ -7,8 +7,6 @@ import torch
 
 from .checksum import combine_checksums, compute_checksum, get_bytes
 
-# The platform includes this number, so that fingerprints of different methods are never compared. It also covers the worker's requests.
-METHOD_VERSION = 2
 UNINITIALIZED_CONSTRUCTORS = {torch.empty, torch.empty_like, torch.empty_strided, torch.Tensor.new_empty}
 
 

@@ -47,7 +47,8 @@ class SwapExtension:
 
     def gulmora_describe(self: Any, nonce: str) -> Reply:
         device_name = torch.cuda.get_device_name() if self.device_config.device_type == "cuda" else self.device_config.device_type
-        platform = f"vLLM {vllm.__version__}, PyTorch {torch.__version__}, {device_name}, fingerprint {fingerprint.METHOD_VERSION}"
+        # Stored bans name this string, so another format would lift them.
+        platform = f"vLLM {vllm.__version__}, PyTorch {torch.__version__}, {device_name}"
         return {"nonce": nonce, "platform": platform, "no_swap_reasons": list_no_swap_reasons(self)}
 
     def gulmora_observe(self: Any, nonce: str) -> Reply:
