@@ -117,8 +117,8 @@ func (f *fleet) requireBlockedRollout(t *testing.T, version, expected string, fl
 	f.waitUntilCurrent(t)
 }
 
-// engineStart is a line of a worker's log.
-type engineStart struct {
+// engineEvent is a line of a worker's log.
+type engineEvent struct {
 	Time      time.Time `json:"time"`
 	Digest    string    `json:"digest"`
 	ProcessID int       `json:"pid"`
@@ -126,7 +126,7 @@ type engineStart struct {
 	Model     string    `json:"model"`
 }
 
-func (s engineStart) getBaseURL() string { return fmt.Sprintf("http://127.0.0.1:%d/v1", s.Port) }
+func (s engineEvent) getBaseURL() string { return fmt.Sprintf("http://127.0.0.1:%d/v1", s.Port) }
 
 func (f *fleet) listLogLines(t *testing.T, node core.NodeName, message string) [][]byte {
 	content, err := os.ReadFile(f.LogPath(node))
@@ -134,13 +134,17 @@ func (f *fleet) listLogLines(t *testing.T, node core.NodeName, message string) [
 	return regexp.MustCompile(`.*"msg":"`+message+`".*\n`).FindAll(content, -1)
 }
 
-func (f *fleet) listEngineStarts(t *testing.T, worker core.NodeName) []engineStart {
-	lines := f.listLogLines(t, worker, "engine process started")
-	starts := make([]engineStart, len(lines))
+func (f *fleet) listEngineStarts(t *testing.T, worker core.NodeName) []engineEvent {
+	return f.listEngineEvents(t, worker, "engine process started")
+}
+
+func (f *fleet) listEngineEvents(t *testing.T, worker core.NodeName, message string) []engineEvent {
+	lines := f.listLogLines(t, worker, message)
+	events := make([]engineEvent, len(lines))
 	for index, line := range lines {
-		require.NoError(t, json.Unmarshal(line, &starts[index]))
+		require.NoError(t, json.Unmarshal(line, &events[index]))
 	}
-	return starts
+	return events
 }
 
 func (f *fleet) countEngineStarts(t *testing.T) (startCount int) {

@@ -1,6 +1,7 @@
 package engines
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"flag"
@@ -71,6 +72,21 @@ func (f *fleet) measureTimeUntilLoaded(t *testing.T, worker core.NodeName, start
 		require.NoError(t, json.Unmarshal(lines[len(lines)-1], &times[index]))
 	}
 	return times[1].Time.Sub(times[0].Time).Round(time.Millisecond)
+}
+
+// requireNoSwapHasServed fails if a worker has offered its latest version to routers before it started an engine on that version.
+func (f *fleet) requireNoSwapHasServed(t *testing.T) {
+	for _, worker := range f.File.NodesWithRole(core.RoleWorker) {
+		offers := f.listEngineEvents(t, worker.Name, "version loaded")
+		if len(offers) == 0 {
+			continue
+		}
+		hasLatestVersion := func(event engineEvent) bool { return event.Digest == offers[len(offers)-1].Digest }
+		firstOffer := offers[slices.IndexFunc(offers, hasLatestVersion)]
+		require.True(t, slices.ContainsFunc(f.listEngineStarts(t, worker.Name), func(start engineEvent) bool {
+			return hasLatestVersion(start) && start.Time.Before(firstOffer.Time)
+		}), "%s has served %s from a swap", worker.Name, firstOffer.Digest)
+	}
 }
 
 func (f *fleet) getSwapStatus(t *testing.T) *controlv1.SwapStatus {
@@ -159,6 +175,7 @@ func TestSwapsWithAReferenceOnVLLM(t *testing.T) {
 		lab.Run(t, "rollout", "start", version)
 		load.waitForLogprobs(t, lab, 2*servingCount)
 		require.Contains(t, lab.getSwapStatus(t).GetMismatch(), "in its logprobs")
+		lab.requireNoSwapHasServed(t)
 	})
 }
 
@@ -254,6 +271,7 @@ func TestConfirmationOnVLLMKeepsAStaleSwapFromClients(t *testing.T) {
 	lab.Run(t, "rollout", "start", version)
 	load.waitForLogprobs(t, lab, workerCount)
 	lab.waitForStatus(t, "differed from a fresh start in its logprobs")
+	lab.requireNoSwapHasServed(t)
 }
 
 // The load compares every response with that of a bare engine.
@@ -281,7 +299,8 @@ func TestFreshVLLMWithACorruptParameterNeverServes(t *testing.T) {
 	faults.Inject(t, "corrupt-start")
 	lab.Run(t, "rollout", "start", "v2")
 	load.waitForLogprobs(t, lab, workerCount)
-	findAffectedWorker(t, lab, faults)
+	restarts := lab.listLogLines(t, findAffectedWorker(t, lab, faults), "the engine restarts")
+	require.Equal(t, 1, bytes.Count(slices.Concat(restarts...), []byte("a second start decides")))
 	require.Empty(t, lab.getSwapStatus(t).GetMismatch())
 }
 

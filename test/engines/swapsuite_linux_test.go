@@ -179,7 +179,7 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 	}
 	measureOutage("v2") // A fresh start confirms it.
 	var swaps, restarts []time.Duration
-	startCount := lab.countEngineStarts(t)
+	startCount, swapCount := lab.countEngineStarts(t), lab.countSwaps(t)
 	for range 3 {
 		swaps = append(swaps, measureOutage("v1"), measureOutage("v2"))
 	}
@@ -188,6 +188,7 @@ func TestSwapSuiteOutageWith2GB(t *testing.T) {
 		measureOutage("other")
 		restarts = append(restarts, measureOutage("v1"))
 	}
+	require.Equal(t, swapCount+len(swaps), lab.countSwaps(t))
 	t.Logf("out of service for swaps %v, and for restarts %v; the shortest restart is %.1f times the longest swap", swaps, restarts, slices.Min(restarts).Seconds()/slices.Max(swaps).Seconds())
 }
 

@@ -77,7 +77,7 @@ func checkReusedRequestID(t *testing.T, client openai.Client) {
 
 func checkStoppedEngineCore(t *testing.T, lab *fleet, server enginetest.Server) {
 	const worker = "site1-worker1"
-	askEngine := func() (engineStart, string) {
+	askEngine := func() (engineEvent, string) {
 		starts := lab.listEngineStarts(t, worker)
 		latest, chat := starts[len(starts)-1], newChat(20)
 		chat.Model = latest.Model
