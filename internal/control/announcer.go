@@ -13,7 +13,7 @@ import (
 
 const announcementInterval = 10 * time.Second
 
-// announceLeadership sends the leader's address to every router and origin until ctx ends.
+// announceLeadership sends the leader's address to the origins and the silent routers until ctx ends.
 // One that missed the replacement of every control node has no other source for it. Neither has a worker that a recovery waits for.
 func (s *server) announceLeadership(ctx context.Context) {
 	for backoff.Sleep(ctx, announcementInterval) == nil {
@@ -22,8 +22,8 @@ func (s *server) announceLeadership(ctx context.Context) {
 		if address == "" || s.group.GetStatus().Leader != s.node.Config.Name {
 			continue
 		}
-		members := controlapi.ListMembers(registry, core.RoleRouter, core.RoleOrigin)
-		_ = s.group.Do(ctx, func() { members = append(members, s.coordinator.ListAwaitedWorkers()...) }) // It fails only during shutdown.
+		var members []core.Member
+		_ = s.group.Do(ctx, func() { members = s.coordinator.ListAnnouncementRecipients() }) // It fails only during shutdown.
 		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		var calls sync.WaitGroup
 		for _, member := range members {

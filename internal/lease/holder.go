@@ -154,9 +154,10 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 	delete(h.pendingRequests, h.sequence-maxPendingRequests)
 	h.nextRenewal = clock.Deadline{Start: now, Duration: h.interval}
 	h.reportedCapacity = controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())
-	if h.permitsCommit(h.reportedCapacity) || len(h.desired.GetAssignments()) > 0 {
-		// If the leader fails just after it proposes the commit, the hold at the fence
-		// grows by the age of the last grant. A worker's reload waits for a load report.
+	if h.permitsCommit(h.reportedCapacity) || len(h.desired.GetAssignments()) > 0 && h.desired.GetTarget() == nil {
+		// If the leader fails just after it proposes the commit, the hold at the fence grows by the age of the last grant.
+		// A worker's reload waits for a load report. While this site still fetches the target, no commit or reload of
+		// the target depends on its reports, and they compete with the transfer for the link of the leader's site.
 		h.nextRenewal.Duration /= 2
 	}
 	renewal := &controlv1.Renewal{

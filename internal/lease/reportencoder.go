@@ -56,6 +56,18 @@ func (h *Holder) CompressReport(now clock.Reading, request *controlv1.RenewReque
 	if isCompressible && h.hasHeldLease {
 		h.omitRecentMeasurements(now, request)
 	}
+	if request.GetCoverage().GetOmitsWorkers() && request.GetReport() != nil {
+		omitReceivedBytes(request.GetReport())
+	}
+}
+
+// omitReceivedBytes removes the workers' transfer counters, which the leader reads from the router that reports the workers.
+func omitReceivedBytes(report *controlv1.SiteReport) {
+	report.ReceivedBytes = nil
+	if len(report.GetTraffic().GetReceivedBytes()) > 0 {
+		report.Traffic = controlapi.CloneShallow(report.GetTraffic()) // Successive reports share it.
+		report.Traffic.ReceivedBytes = nil
+	}
 }
 
 func (h *Holder) newCoverage(workers []*controlv1.WorkerReport) *controlv1.WorkerCoverage {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -82,6 +83,51 @@ func TestWorkersAreSentAtOnceWhenTheSiteBeginsToPassTheGate(t *testing.T) {
 	require.Len(t, r.sendAfter(1).GetReport().GetWorkers(), 1)
 	require.Nil(t, r.sendAfter(400).GetReport())
 	require.True(t, r.IsRenewalDue(readClock(502)), "a burst postpones no measurement")
+}
+
+func TestAssignmentsHalveTheRenewalIntervalUnlessTheSiteIsFetchingTheTarget(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hasTarget            bool
+		version              controlv1.VersionState
+		expectedMilliseconds int
+	}{
+		"fetching the target": {true, controlv1.VersionState_VERSION_STATE_FETCHING, 1000},
+		"passing the gate":    {true, controlv1.VersionState_VERSION_STATE_READY, 500},
+		"after the commit":    {false, controlv1.VersionState_VERSION_STATE_FETCHING, 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReportingRouter(core.ClusterVersion6)
+			assigned := controlapi.CloneShallow(r.state)
+			assigned.LogIndex, assigned.Assignments = r.state.GetLogIndex()+1, map[string]string{"worker": "v1"}
+			if !testCase.hasTarget {
+				assigned.Target = nil
+			}
+			r.HandleDesiredState(assigned)
+			r.version = testCase.version
+			r.sendAfter(0)
+			require.False(t, r.IsRenewalDue(readClock(testCase.expectedMilliseconds-1)))
+			require.True(t, r.IsRenewalDue(readClock(testCase.expectedMilliseconds)))
+		})
+	}
+}
+
+func TestOnlyTheRouterThatReportsTheWorkersSendsTheirReceivedBytes(t *testing.T) {
+	r := newReportingRouter(core.ClusterVersion6)
+	receivedBytes := map[string]int64{"west": 5}
+	sharedTraffic := &controlv1.TrafficReport{RequestCount: 7, ReceivedBytes: receivedBytes}
+	for _, omitsWorkers := range []bool{true, false} {
+		r.respond(r.sendAfter(1000), 0, omitsWorkers)
+		r.milliseconds += 1000
+		request := r.NewRequest(readClock(r.milliseconds), &controlv1.SiteReport{ReceivedBytes: receivedBytes, Traffic: sharedTraffic})
+		r.CompressReport(readClock(r.milliseconds), request)
+		expected := receivedBytes
+		if omitsWorkers {
+			expected = nil
+		}
+		require.Equal(t, expected, request.GetReport().GetReceivedBytes())
+		require.Equal(t, expected, request.GetReport().GetTraffic().GetReceivedBytes())
+		require.EqualValues(t, 7, request.GetReport().GetTraffic().GetRequestCount())
+	}
 }
 
 func TestRouterThatOmitsItsWorkersStillReportsALossAtOnce(t *testing.T) {

@@ -406,6 +406,7 @@ type SiteReport struct {
 	// Occupied slots of those workers, whichever router opened the streams. Low priority does not count.
 	ActiveStreams int64 `protobuf:"varint,2,opt,name=active_streams,json=activeStreams,proto3" json:"active_streams,omitempty"`
 	// Wide-area bytes that workers have received while connected to this router process, by sending site.
+	// Omitted with WorkerCoverage.omits_workers, as is traffic.received_bytes.
 	ReceivedBytes map[string]int64 `protobuf:"bytes,3,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Client requests that this router process has received.
 	RequestCount uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
