@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/fault"
@@ -20,6 +22,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/provision"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
@@ -80,6 +83,20 @@ func (f *testFleet) injectFault(spec fault.Spec, nodes ...clusterfile.Node) (end
 
 func (f *testFleet) restartNodes(spec fault.Spec, nodes ...clusterfile.Node) {
 	f.injectFault(spec, nodes...)()
+}
+
+// replaceRevokedCertificate waits for the revocation of the removed member, and issues the certificate that `node add` would.
+func (f *testFleet) replaceRevokedCertificate(member core.Member) {
+	control := client.New(f.Operator.Dialer(), f.File.MembersWithRole(core.RoleControl))
+	var generation uint64
+	require.NoError(f.t, cluster.WaitUntil(f.newContext(), func() error {
+		access, err := control.GetAccess(f.newContext())
+		if generation = controlapi.GetNodeGeneration(access, member.Name); err == nil && generation == 0 {
+			return fmt.Errorf("%s is not revoked", member.Name)
+		}
+		return err
+	}))
+	require.NoError(f.t, provision.RaiseNodeGeneration(f.File.FleetDirectory, member, generation))
 }
 
 func (f *testFleet) publishNewVersion() core.VersionName {

@@ -70,6 +70,7 @@ func TestLeaderIsRemovedAndAddedAgain(t *testing.T) {
 		statuses, _ := fleet.waitForVoters(4)
 		require.False(t, statuses[leaderIndex].IsLeader)
 
+		fleet.replaceRevokedCertificate(leader.Member)
 		fleet.restartNodes(erasedDisk, leader)
 		require.NoError(t, fleet.Operator.AddNodes(fleet.newContext(), []core.Member{leader.Member}))
 		fleet.waitForVoters(5)
