@@ -263,6 +263,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B307](B307-split-responses-hide-congestion.md) | Responses in parts hide a spill link's congestion | fixed |
 | [B312](B312-delivered-request-fails-behind-a-backlog.md) | A spilled request that a worker is generating gets 503 after 20 s of congestion | fixed |
 | [B400](B400-long-prompt-ejects-a-healthy-worker.md) | A long prompt ejects a healthy worker, and that cascades | fixed |
+| [B440](B440-busy-slow-worker-is-never-ejected.md) | A slow worker with a high request rate is never ejected | fixed |
 | [B401](B401-usage-records-rotate-away.md) | The default rotation deletes usage records after 25 minutes | fixed |
 | [B402](B402-unknown-cache-hits-are-zero.md) | Usage records give 0 for unknown cache hits | fixed |
 | [B410](B410-unanswering-nameserver.md) | A nameserver that does not answer stops every new connection | fixed |
