@@ -264,6 +264,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B312](B312-delivered-request-fails-behind-a-backlog.md) | A spilled request that a worker is generating gets 503 after 20 s of congestion | fixed |
 | [B400](B400-long-prompt-ejects-a-healthy-worker.md) | A long prompt ejects a healthy worker, and that cascades | fixed |
 | [B440](B440-busy-slow-worker-is-never-ejected.md) | A slow worker with a high request rate is never ejected | fixed |
+| [B441](B441-warning-after-a-healthy-cutover.md) | A healthy cutover raises a warning after its last reload | open |
 | [B401](B401-usage-records-rotate-away.md) | The default rotation deletes usage records after 25 minutes | fixed |
 | [B402](B402-unknown-cache-hits-are-zero.md) | Usage records give 0 for unknown cache hits | fixed |
 | [B410](B410-unanswering-nameserver.md) | A nameserver that does not answer stops every new connection | fixed |
