@@ -79,6 +79,7 @@ Probation can take a conversation from its cache. With agents on 12 workers and 
 
 - That ignoring prefills is enough. Reading the rates of the full-size run showed that it would blind the check there.
 - That an unstreamed request can count as in prefill until it ends. With some such traffic no step would count. It now counts for the steps that chunks of 512 tokens would need.
+- That the same bound suits the speed which operators see. A half-speed worker with two streams beside a peer with one showed 92%, which a test of the monitoring caught. That figure now ignores a load of a few streams.
 
 ## Warnings during a cutover
 

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,9 +82,13 @@ func TestMetrics(t *testing.T) {
 	t.Run("nodes export each name in the alerts and docs", func(t *testing.T) {
 		names := regexp.MustCompile(`gulmora_\w+`).FindAllString(readText(t, alertsPath)+readText(t, "../../docs/monitoring.md"), -1)
 		require.NotEmpty(t, names)
+		// Only a router with client_tls has a certificate for clients.
+		secure := labtest.NewTopology()
+		secure.HasClientTLS = true
+		nodes := slices.Concat(lab.File.Nodes, labtest.Start(t, labtest.Options{Topology: secure}).File.Nodes)
 		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 			var exported strings.Builder
-			for _, node := range lab.File.Nodes {
+			for _, node := range nodes {
 				text, err := cluster.ReadEndpoint(t.Context(), node, "/healthz")
 				require.NoError(attempt, err)
 				require.Equal(attempt, "ok\n", string(text))

@@ -139,13 +139,9 @@ func judgePaces(now time.Time, workers []*Health, factor float64) {
 			continue
 		}
 		worker.isPaceNew = false
-		interval, explained := worker.pace.Interval, median.Seconds()
-		if interval > median {
-			explained = max(explained, explainInterval(worker, measured))
-		}
+		interval := worker.pace.Interval
 		if !worker.pace.hasUnboundedPrefill() {
-			// Operators see the interval that the worker would have at the median's load.
-			worker.speed.addWindow(now, max(time.Duration(float64(interval)*median.Seconds()/explained), min(interval, median)))
+			worker.speed.addWindow(now, normalizeInterval(worker, measured, median))
 		}
 		if worker.pace.PrefillSize == 0 && interval.Seconds() <= loadMargin*median.Seconds() {
 			worker.baseline = worker.pace
@@ -155,25 +151,25 @@ func judgePaces(now time.Time, workers []*Health, factor float64) {
 			continue
 		}
 		worker.excessCount, worker.probationEndsAt = worker.excessCount+1, now.Add(probationDuration)
-		if interval.Seconds() > loadMargin*explained {
+		if interval.Seconds() > loadMargin*max(median.Seconds(), explainInterval(worker, worker.pace, measured)) {
 			worker.slowCount++
 		}
 	}
 }
 
-// explainInterval returns the longest interval that a healthy engine can have under the load of worker, in seconds.
+// explainInterval returns the longest interval that a healthy engine can have under load, in seconds.
 // Each healthy peer gives such a bound. The lower quartile of those is tight, and depends on no single peer of a large site.
 // The worker's baseline gives another, which is tighter if it has always had more load than its peers.
-func explainInterval(worker *Health, measured []*Health) float64 {
+func explainInterval(worker *Health, load Pace, measured []*Health) float64 {
 	bounds := make([]float64, 0, maxPeerCount)
 	for index := 0; index < len(measured); index += (len(measured) + maxPeerCount - 1) / maxPeerCount {
 		if peer := measured[index]; peer != worker {
-			bounds = append(bounds, peer.pace.boundInterval(worker.pace))
+			bounds = append(bounds, peer.pace.boundInterval(load))
 		}
 	}
 	bound := math.Inf(1)
 	if worker.baseline.Interval > 0 {
-		bound = worker.baseline.boundInterval(worker.pace)
+		bound = worker.baseline.boundInterval(load)
 	}
 	if slices.Sort(bounds); len(bounds) > 0 {
 		bound = min(bound, bounds[(len(bounds)-1)/4])

@@ -11,6 +11,22 @@ const (
 	speedLifetime                            = time.Minute
 )
 
+// negligibleLoad adds a few milliseconds to a GPU's step. A slow worker accumulates that much by being slow.
+var negligibleLoad = Pace{StreamCount: 16, ContextSize: 512 << 10, PrefillSize: 512}
+
+// normalizeInterval returns the interval that worker would have at the load of the median of measured.
+func normalizeInterval(worker *Health, measured []*Health, median time.Duration) time.Duration {
+	load := worker.pace
+	if load.Interval <= median {
+		return load.Interval
+	}
+	load.StreamCount -= negligibleLoad.StreamCount
+	load.ContextSize -= negligibleLoad.ContextSize
+	load.PrefillSize -= negligibleLoad.PrefillSize
+	explained := max(median.Seconds(), explainInterval(worker, load, measured))
+	return max(time.Duration(float64(load.Interval)*median.Seconds()/explained), median)
+}
+
 // speedMeter keeps a worker's token interval for operators. It does not affect routing.
 type speedMeter struct {
 	// intervals has each recent window's mean, oldest first.

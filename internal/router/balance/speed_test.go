@@ -30,7 +30,7 @@ func TestTokenIntervalOmitsWhatTheLoadExplains(t *testing.T) {
 	now := time.Now()
 	workers := newHealths(4, now)
 	idle := Pace{Interval: 20 * time.Millisecond, StreamCount: 10}
-	observePaces(now, workers, minSpeedWindowCount, idle, idle, Pace{Interval: 40 * time.Millisecond, StreamCount: 10}, Pace{Interval: 30 * time.Millisecond, StreamCount: 100})
+	observePaces(now, workers, minSpeedWindowCount, idle, idle, Pace{Interval: 40 * time.Millisecond, StreamCount: 20}, Pace{Interval: 30 * time.Millisecond, StreamCount: 100})
 	require.Equal(t, 40*time.Millisecond, workers[2].GetTokenInterval(now))
 	require.Equal(t, 20*time.Millisecond, workers[3].GetTokenInterval(now))
 }
