@@ -86,6 +86,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B311](B311-earlier-router-hides-the-origins.md) | A router of 141606f hides the upgraded routers' origins from a restore | fixed |
 | [B315](B315-voters-share-a-campaign-slot.md) | Voters that disagree on a promotion share a campaign slot, and elect no leader | fixed |
 | [B316](B316-restore-yields-to-a-leader-without-a-quorum.md) | A restore yields to a paused leader that has lost its quorum | fixed |
+| [B430](B430-unknown-workers-count-as-absent.md) | A new leader unregisters the ephemeral workers of a site whose list it lacks | fixed |
+| [B431](B431-textual-dnqualifier-stops-a-node.md) | A node does not start if its certificate's dnQualifier is no number | fixed |
 
 ## Access
 
@@ -370,6 +372,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B361](B361-push-ships-secrets.md) | A push ships hidden files and the targets of outside links | fixed |
 | [B362](B362-expert-without-a-scale.md) | A push accepts an NVFP4 expert without a scale | fixed |
 | [B363](B363-architecture-without-weights.md) | A push registers an architecture that has no weights yet | fixed |
+| [B420](B420-engine-directory-becomes-empty.md) | An engine's directory becomes empty after the write-back | fixed |
+| [B421](B421-coded-log-is-replayed-once.md) | An origin does not restore a version from its coded log after the base is repaired | fixed |
+| [B422](B422-earlier-origin-ignores-a-coded-log.md) | An origin that returns to the earlier binary lacks a confirmed push | fixed |
 
 ## Operator tools
 
