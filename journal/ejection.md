@@ -50,6 +50,9 @@ Real processes with `timing: batched` and Mooncake's lengths. "Before" is the sa
 The runs of 77 s and 79 s were starved by tests on the same cores. The cap of a fifth never applied, so it has no gain of its own here.
 The aim of 8 s after the rollout is missed. The likely cause is that each router sees only its own prefills: in simulation the p99 is 5.5 s with one router and 8.9 s with four.
 
+On two cores of their own, three runs of 14234647, which predates probation, had no ejection and no failed request. The rollout took 12.0-13.7 s. The p99 was 8.2 s, 7.9 s and 8.1 s before it,
+and 7.6 s each time from 40 s after it. All three had the same traffic seed.
+
 ## Probation
 
 Independent testing found that the bound alone misses a busy worker ([B440](bugs/B440-busy-slow-worker-is-never-ejected.md)). A slow engine accumulates streams and

@@ -33,7 +33,17 @@ The first token's 50 ms are simulated. Old and new ran alternately. No request f
 | Deltas alone | 3 | 58-60 | 115-130 | 169-198 |
 | Deltas, and less work on each node | 2 | 58-61 | 96-99 | 137-138 |
 
-The rise is 38 ms for drains and 76-80 ms for additions and removals, so **this setup misses the target**. The benchmark's default of 200 workers and 10 routers, which needs 32 cores, has not been run.
+The rise is 38 ms for drains and 76-80 ms for additions and removals, so **this setup misses the target**.
+
+The benchmark's default, 200 workers and 10 routers, ran three times alternately on 30 cores of an AMD EPYC VM. Another fleet's start and first transfer, without requests, shared 18 of them.
+No request failed, and no promise was broken.
+
+| Binary | No change | A drain or undrain each second | An addition or removal each second |
+| --- | --- | --- | --- |
+| 4536d6f7 | 100, 61, 57 | 5,121, 1,976, 1,771 | 4,401, 5,970, 1,768 |
+| 14234647 | 62, 60, 58 | 113, 110, 90 | 155, 179, 127 |
+
+The rise fell from 1.7-5.9 s to 32-52 ms for drains and 69-119 ms for additions and removals, which **still misses the target**. The whole benchmark's CPU time fell from 1,039-1,102 s to 393-458 s.
 
 ## Wrong guesses
 

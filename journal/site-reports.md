@@ -55,7 +55,10 @@ Each share is therefore given as a multiple of the complete design's in the same
 | Decoding in the rollout, of one core | 39-83% | 5-10% | 1-3% |
 | Virtual time until the rollout; the rollback is active | 10.0; 1.7 s | 10.0; 1.5 s | |
 
-The first two columns alternated. The hosts' load changed the times by a factor of two, so the target of 15% is not yet shown on a quiet machine.
+The first two columns alternated. The hosts' load changed the times by a factor of two.
+
+On two cores of its own, beside fleets on the other 30 of an AMD EPYC VM, 14234647 took **16.3%**, 11.0% and 11.1% in the rollout, and 14.6%, 10.6% and 11.7% in the rollback.
+It took 1.0% in the steady state. The bytes were as above, and decoding took 3-6% of a core. Two of three runs thus meet the target of 15%.
 
 ## Wrong guesses and failures
 

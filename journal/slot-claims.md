@@ -54,6 +54,26 @@ On 12 workers the rise was 11-12% with a rollback, and 4-8% without, which is 0.
 explain most of it, and the measurement of intervals 1%. Only fewer claims would lower it, at the cost of the order between routers.
 This site is too small to starve a router with either design.
 
+## Alternating runs
+
+The long runs at 65% and 85%, three times alternately, each on 5 of 32 cores of an AMD EPYC VM, beside other fleets on the other cores. The processes used about two cores on average, and the generator's p99 send delay was 2-7 ms.
+Both builds got the same traffic. 14234647 can take two of the 36 workers as reference engines, so 4536d6f7 ran at about 61% and 80%, and the columns compare whole builds, not the claims alone.
+First tokens count from the rollback's start until 20 s after its end. Refusals are the routers' retries for that reason, over their attempts less their spills. No request failed, and no promise was broken.
+
+| Each run | Target | 4536d6f7 | 14234647 |
+| --- | --- | --- | --- |
+| 65%: rollback, s | 7 | 10.1, 9.9, 9.4 | **10.0, 10.0, 10.9** |
+| First token p50, s | 0.5 | 0.17, 0.13, 0.14 | 0.17, 0.15, 0.16 |
+| First token p99, s | 2 | 1.3, 1.2, 2.0 | **2.1**, 1.1, **2.9** |
+| Refused attempts | | 2.8%, 0.06%, 0.16% | 0.8%, 0.9%, 0.3% |
+| 85%: rollback, s | 7 | 10.1, 9.2, 9.9 | **9.9, 7.2, 8.1** |
+| First token p50, s | | 2.8, 2.3, 2.5 | 4.4, 4.5, 4.5 |
+| First token p99, s | 6 | 8.9, 7.7, 9.3 | **8.4, 9.1, 8.9** |
+| Refused attempts | | 47%, 37%, 40% | 0.8%, 1.0%, 1.1% |
+| Attempts at other sites | | 20,497, 15,315, 17,335 | 6,209, 5,758, 5,887 |
+
+Claims remove the refusals at 85%, but clients wait no less. **The median there is 2 s worse.** The two references are a possible cause, which no run has isolated.
+
 ## Wrong guesses
 
 - **Queued requests were the only race.** At 65% nearly all refusals were migrations, which all routers start at once toward the same first worker.
@@ -82,6 +102,6 @@ At a worker of 4536d6f7, new routers compete without any order, which is one rea
 
 ## Left
 
-- A cutover at 85% still has a p99 first token of 7.4-8.1 s, against 8.1 s before. Slots and prefill limit it, not the order.
+- A cutover at 85% still has a p99 first token of 8.4-9.1 s in the alternating runs, against 7.7-9.3 s before. Earlier single runs gave 7.4-8.1 s against 8.1 s. Slots and prefill limit it, not the order.
 - While the engines' prefill is the limit, each router gets an equal part of it, whatever the age of its queue.
 - With six routers, 15-80% of the migrations have a target that is too late, as before, because each router sees only its own prefill backlog.
