@@ -101,3 +101,4 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [test-review](test-review.md): Whether changed tests are as strict as those that they replaced.
 - [structure-review](structure-review.md): Bugs and structural problems found by reading the code.
 - [time-table-1](time-table-1.md): Where the time goes on 720 workers at 4536d6f7.
+- [release-time](release-time.md): The bytes and phases that keep a weekly release above its floor.

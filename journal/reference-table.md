@@ -92,3 +92,20 @@ They exposed that a random peak revoked a failed worker's retry, whose next turn
 the verdict came 187 s after the command although one confirming worker was killed at 170 s.
 
 On vLLM, a corrupt confirming start served for 30 s, because no second machine had voted yet. The old code had repeated a start that contradicts its own swap, and the predicate does so again.
+
+## Alternating runs
+
+6 sites of 8 workers with 40 slots, three routers a site, 118 requests/s (65% of all 48 workers), and a 112 MB fine-tune at 8 Mbit/s. Swaps take a simulated 4 s, reference loads 15 s, and starts 60 s in place of 180 s, to shorten the runs.
+Each run had 18 of 32 cores of an AMD EPYC VM; other fleets ran on the rest. No request failed, and no promise was broken.
+
+| Each run | 4536d6f7 | 14234647 |
+| --- | --- | --- |
+| Release, s (target 60) | 122.2, 121.5, 121.2 | 55.7, 55.7, 56.3 |
+| All workers have the files, s | 49.8, 49.8, 49.9 | 50.0, 49.7, 50.0 |
+| The generator's p99 send delay, ms | 1.9, 1.5, 1.3 | 1.6, 1.4, 1.7 |
+| Mean busy cores, set-up included | 4.1, 3.9, 3.7 | 3.2, 3.2, 2.9 |
+| Set-up until the first request, s | 150, 147, 148 | 223, 223, 223 |
+
+The lab's floor is 116.0 s for the raw bytes and 49.3 s for the coded ones, both with one swap. The release takes 1.13-1.14 times the latter, and less than one engine start, so it contains none. The old time contains one.
+
+**The lab's set-up became 75 s longer**, which equals one start and one reference load. Its cause was not examined.

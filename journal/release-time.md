@@ -1,0 +1,68 @@
+# Where a release's seconds above the floor go
+
+## Problem
+
+With the [confirmation hidden](reference-table.md), releases of `scenarios/main-job.yaml` took 62-67 s, and their floor is 49.2 s. The control leader's site got the files last.
+The scenario scales weights and links down by 1,250, but no other message, so 10 kB/s into a site costs 0.45 s.
+
+## Method
+
+A temporary counter in the emulator's proxy summed each connection's bytes every second, by ALPN protocol and destination. The scenario was cut to two releases and the rollback, with simulated starts of 30 s.
+All runs shared their cores with other tests. The byte counts are from intervals without an election. There is no alternating comparison of times.
+
+## Bytes
+
+kB/s into a site whose link carries 1,000, during the first version's transfer, which has no requests:
+
+| Kind | Site without a control node | Leader's site, before | After |
+| --- | --- | --- | --- |
+| Spill links: pings, probes and offers of 36 routers | 8.0 | 8.0 | 8.0 |
+| The relay's requests | 3.3 | 3.3 | 3.3 |
+| Renewals and watches | 1.4 | 23.7 | 15.0 |
+| Raft | 0 | 10.0 | 10.1 |
+| The leader's announcements, with a TLS handshake each | 0.7 before, 0 after | 7.7 | 0 |
+
+The leader's site thus lost 4% of its link even without requests, and finished that 80 s transfer 3 s after the others. The lab's status polls do not cross a link.
+
+## Changes
+
+| Change | Gain at the leader's site |
+| --- | --- |
+| Only the router that reports the workers sends their two maps of received bytes. The leader reads no other's. | 8.7 kB/s at one renewal a second |
+| The leader does not announce itself to routers that are renewing with it. | 7.7 kB/s |
+| Routers of a site that is still fetching the target renew once a second, not twice. Since the confirming workers swap at the first copies, assignments exist during most of a transfer, and had doubled the rate. | Up to 30 renewals a second, about 20 kB/s (calculated) |
+
+A site that passes the gate still renews twice a second, so the hold at the fence is unchanged.
+
+## Times
+
+Both runs have the changes. Seconds from the first router's receipt of the rollout, from the nodes' logs. The lab's report, which counts from the command, adds about 0.5 s.
+
+| Phase | First release, 15 cores | Weekly release, 22 cores | First release, 9 saturated cores |
+| --- | --- | --- | --- |
+| The leader's site | Has an origin | Has an origin | Changed four times; had no origin at the end |
+| Files verified: half; 90%; last | 50.5; 50.7; 51.1 | 51.1; 51.5; 51.6 | 53.3; 56.0; 56.9 |
+| The last drain has ended | 54.6 | 53.9 | 58.9 |
+| Commit proposed | 57.8 | 58.1 | 63.0 |
+| Active | 58.3 | 58.6 | 63.5 |
+
+**These times do not show the changes' gain.** In the faster run the leader was in an origin's site, which receives no blocks. It still received 32-34 kB/s of renewals and Raft messages, so a leader in another site
+would add about 1.5 s (calculated), and a release would take about 60 s. On 9 cores the weekly release took 71 s, leases lapsed and 1,603 requests failed, but no promise was broken.
+The fleet uses 12-14 cores during a transfer.
+
+The 9.4 s above the floor in the weekly release are about 3.5 s for the relay's start, 2.9 s for other traffic and framing, 2.3 s for the last trial's assignment and drain, and 0.7 s for the commit.
+
+## What stands in the way
+
+- **The relay's start costs about 3.5 s.** The manifest is 219 kB, or 0.5% of the coded bytes, and ten copies leave through two links. The first sites' blocks then compete with the last sites' manifests. Links are
+  full only 5 s after the command. At full scale the manifest takes 0.04 s. The relay's simulation, which has no store and no other traffic, takes 49.6-49.9 s for these 45.2 MB over 4 seeds, so memory staging is not the cause of that part.
+- **The last site's trial follows the gate:** a drain of about 2 s and the swap. Only the swap is in the floor.
+- **Offers are broadcast.** A router tells all 33 peers whenever a count changes by a factor of 2, and the counts that prefill limits vary between 0 and 10. Spill into each site rose from 12 kB/s to 26 kB/s in the first
+  release, and 37 kB/s in the weekly one. In the 20 s after a cutover, routers broadcast 90-100 offers a second in total. A minimum interval for changes of counts was not tried, because it changes where migrations go.
+- **A renewal that takes over 1 s is sent to all five control nodes**, and four forward it. On 9 saturated cores, which also caused elections, renewals rose from 50 kB/s to 300 kB/s in the fleet. A transfer under load needs more cores than that.
+- **A rollback** took 7.3 s, or 7.65 s from the command. Its 17 workers drained in 1.0 s (first), 2.3 s (half) and 3.4 s (last). The commit needed all but the last few of their 4 s swaps, at 6.7 s, and the activation took 0.6 s.
+
+## What failed
+
+In the relay's simulation, initial windows of 20-80 kB for each source, and windows that grow two or three times as fast, each changed the time by under 0.1 s. The start waits for the manifest, not for the windows.
+Larger default blocks would halve the manifest, but they would also change the digest of every small model.
