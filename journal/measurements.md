@@ -1056,3 +1056,17 @@ Two other 12-site runs **cut 14 streams** as too slow, under a rule that is now 
 | Short requests, with all clients at one address | 0.1% | **2.2-2.6%** | |
 | `waves/high-utilization` on 7 cores: failed requests | 0 | 0 | 76-10,209 |
 | `traffic/spill-during-transfer` on 8 cores: rise of the spilled p99 † | 60 ms | **42-371 ms** | 35-738 ms |
+
+## Cutovers without confirmations
+
+These scenarios of `cutover/` ran at about 141606f, when swaps could serve unconfirmed. That option is deleted, so the rollout times with swaps no longer apply.
+
+| File | Target | Rollout | Rollback | Longest first token (target) |
+| --- | --- | --- | --- | --- |
+| `one-step` | 7 s | 5.1-5.4 s | 6.0-6.9 s | 2.9-4.0 s (5) |
+| `high-utilization`: 80% | 7 s | 4.7-5.5 s | 6.2-7.0 s | 5.5-7.6 s (12) |
+| `long-prompts`: Mooncake's lengths | 10 s | 6.4-8.8 s | 7.4-8.9 s | p99 rises **2.7-3.8 s** (3) |
+| `slow-swaps`: 15 s, IDs | 60 s | 31.3-39.3 s | 17.1-30.4 s | |
+| `pinned-streams`: 30% cannot migrate, IDs | 45 s | 5.1-19.0 s | 6.2-15.9 s | |
+| `canary`: a 30 s bake | 45 s | 35.0-38.3 s | 6.1-7.1 s | |
+| Six sites with 180 s restarts, IDs and free prefill, as in `restarts`; four runs | 620 s | 541-543 s | 527-529 s | |
