@@ -230,7 +230,7 @@ func TestReferenceLoadsEachVersionOnceAndNeverServes(t *testing.T) {
 		f.waitForTokens(open, drainTokenCount)
 		require.NotNil(t, f.status.Load().GetReport().GetReference())
 		f.client.Cancel(open.streamID)
-		requireReferenceLoad(v1, loadDelay+referenceLoadDelay)
+		requireReferenceLoad(v1, loadDelay+swapDelay+referenceLoadDelay)
 		require.NoError(t, f.workerNode.CheckReadiness())
 
 		f.setTarget(v2, workerName)
@@ -244,6 +244,40 @@ func TestReferenceLoadsEachVersionOnceAndNeverServes(t *testing.T) {
 		f.requireReadyAfter(v2, time.Now(), loadDelay)
 		require.Nil(t, f.status.Load().GetReport().GetReference())
 	})
+}
+
+func TestOnlyAnUnqualifiedScopesReferenceSwapsFromRandomWeights(t *testing.T) {
+	const referenceLoadDelay = 7 * time.Second
+	for name, test := range map[string]struct {
+		isStale, isQualified bool
+		expectedDifference   string
+		expectedSwapDelay    time.Duration
+	}{
+		"healthy":   {false, false, `^$`, swapDelay},
+		"stale":     {true, false, `^its logprobs`, swapDelay},
+		"qualified": {true, true, `^$`, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(config *Config) {
+				enableSwaps(config)
+				config.Engine.Fake.ReferenceLoadDelay = new(referenceLoadDelay)
+			}, func(t *testing.T, f *fixture) {
+				current := f.pushVersion("v1")
+				if test.isStale {
+					current = f.pushStaleSwap(enginetest.Files{})
+				}
+				record := f.addScope(f.activateVersion(current))
+				record.HasQualifiedReference = test.isQualified
+				startTime := time.Now()
+				f.setReferenceRole(true)
+				f.waitUntil(func() bool { return len(f.listLoads(current, controlv1.LoadKind_LOAD_KIND_REFERENCE)) > 0 })
+				require.InDelta(t, loadDelay+test.expectedSwapDelay+referenceLoadDelay, time.Since(startTime), float64(time.Second))
+				load := f.listLoads(current, controlv1.LoadKind_LOAD_KIND_REFERENCE)[0]
+				require.NotNil(t, controlapi.FindConsensus(record.GetVersions()[0], load.GetFingerprint()))
+				require.Regexp(t, test.expectedDifference, load.GetSwapDifference())
+			})
+		})
+	}
 }
 
 func TestReferenceWhoseLoadFailsReportsItOnceAndRestarts(t *testing.T) {

@@ -52,6 +52,8 @@ type engineProcess struct {
 	reference engine.Reference
 	// randomParameters is the parameter digest with which reference has started.
 	randomParameters []byte
+	// hasRandomWeights means that reference has loaded no version yet.
+	hasRandomWeights bool
 }
 
 // getFailures returns nil if there is no process.

@@ -97,7 +97,7 @@ func (j *Job) ComputeUpdate(fleet Fleet, now clock.Instant) *controlv1.UpdateRef
 // computeRecord returns the next record of scope.
 func (j *Job) computeRecord(scope *scopeView) *controlv1.ScopeRecord {
 	record := &controlv1.ScopeRecord{
-		Scope: scope.scope, BanReason: cmp.Or(scope.stored.GetBanReason(), scope.findStoredBan()), SwapDuration: scope.stored.GetSwapDuration(),
+		Scope: scope.scope, BanReason: cmp.Or(scope.stored.GetBanReason(), scope.findStoredBan(), scope.findReferenceBan()), SwapDuration: scope.stored.GetSwapDuration(),
 		HasQualifiedReference: scope.stored.GetHasQualifiedReference() || scope.hasQualifyingLoad(), ReferenceFailures: scope.listReferenceFailures(),
 	}
 	for _, digest := range listVersionDigests(scope.fleet.Desired) {

@@ -154,6 +154,24 @@ func TestReferenceCountsOnlyAfterItHasEqualedAFreshStart(t *testing.T) {
 	s.requireCorrectWorkers("v2", 2)
 }
 
+func TestStaleSwapFromRandomWeightsBansTheScopeBeforeAnyRelease(t *testing.T) {
+	s := newSettledSimulation(t, 20, setResult(kindReference, "v1", correctResult+swapDifferenceSuffix))
+	require.Regexp(t, `^a swap from random weights on worker\d+ differed from an ordinary load in its logprobs$`, s.getRecord().GetBanReason())
+	require.Empty(t, s.listReferences())
+	s.stageVersion("v2", 0, 5)
+	s.runUntilServing("v2")
+	s.commitTarget()
+	s.settle()
+	s.requireCorrectWorkers("v2", 20)
+	require.Zero(t, s.countLoads(kindSwap, "v2"))
+}
+
+func TestReferenceThatDiffersFromFreshStartsBansNothing(t *testing.T) {
+	s := newSettledSimulation(t, 20, setResult(kindReference, "v1", "corrupt"+swapDifferenceSuffix, firstReference))
+	require.True(t, s.getRecord().GetHasQualifiedReference())
+	require.Empty(t, s.getRecord().GetBanReason())
+}
+
 func TestTwoLaterFreshStartsOverruleReferencesAndSwaps(t *testing.T) {
 	s := newSettledSimulation(t, 20, func(event loadEvent) string {
 		if event.version == "v2" && event.kind != kindStart {

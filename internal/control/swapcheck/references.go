@@ -31,11 +31,22 @@ const (
 )
 
 // hasQualifyingLoad reports whether a reference engine, which began with random weights, has equaled a fresh start.
-func (s *scopeView) hasQualifyingLoad() bool {
-	return slices.ContainsFunc(s.loads, func(load workerLoad) bool {
-		consensus := controlapi.FindConsensus(controlapi.FindVersionRecord(s.stored, load.GetDigest()), load.GetFingerprint())
-		return load.GetKind() == kindReference && controlapi.CountWitnesses(consensus, kindStart) > 0
-	})
+func (s *scopeView) hasQualifyingLoad() bool { return slices.ContainsFunc(s.loads, s.isQualifyingLoad) }
+
+func (s *scopeView) isQualifyingLoad(load workerLoad) bool {
+	consensus := controlapi.FindConsensus(controlapi.FindVersionRecord(s.stored, load.GetDigest()), load.GetFingerprint())
+	return load.GetKind() == kindReference && controlapi.CountWitnesses(consensus, kindStart) > 0
+}
+
+// findReferenceBan returns a reason if a reference's swap from random weights has differed from its ordinary load, or "".
+// That load must equal a fresh start, so that a machine that computes wrongly bans nothing.
+func (s *scopeView) findReferenceBan() string {
+	for _, load := range s.loads {
+		if load.GetSwapDifference() != "" && s.isQualifyingLoad(load) {
+			return fmt.Sprintf("a swap from random weights on %s differed from an ordinary load in %.300s", load.worker.getName(), load.GetSwapDifference())
+		}
+	}
+	return ""
 }
 
 func (s *scopeView) listReferenceFailures() []*controlv1.ReferenceFailure {

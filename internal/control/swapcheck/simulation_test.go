@@ -26,6 +26,8 @@ const (
 	startTime, swapTime, referenceLoadTime  = 60 * time.Second, 4 * time.Second, 15 * time.Second
 	workerSlots, workersPerSite             = 100, 5
 	correctResult, failedResult, hungResult = "correct", "failed", "hung"
+	// swapDifferenceSuffix follows the result of a reference's load that differs from its swap from random weights.
+	swapDifferenceSuffix = " after a stale swap"
 
 	kindStart     = controlv1.LoadKind_LOAD_KIND_START
 	kindReference = controlv1.LoadKind_LOAD_KIND_REFERENCE
@@ -305,6 +307,8 @@ func (s *simulation) beginLoad(event loadEvent, duration time.Duration) operatio
 	case hungResult:
 		return operation{s.elapsed + 10*startTime, lifecycle.Result{Err: errors.New("the load has timed out")}}
 	}
+	result, hasSwapDifference := strings.CutSuffix(result, swapDifferenceSuffix)
+	swapDifference := map[bool]string{true: "its logprobs"}[hasSwapDifference]
 	parameterDigest := []byte(event.version)
 	if strings.HasPrefix(result, "corrupt") {
 		parameterDigest = []byte(result)
@@ -313,7 +317,7 @@ func (s *simulation) beginLoad(event loadEvent, duration time.Duration) operatio
 		s.independentResults[[2]string{event.version, result}] = true
 	}
 	fingerprint := &controlv1.Fingerprint{ParameterDigest: parameterDigest, DerivedDigest: []byte(result), Logprobs: []float32{-1}}
-	return operation{s.elapsed + duration, lifecycle.Result{Scope: scope, Fingerprint: fingerprint, Duration: duration}}
+	return operation{s.elapsed + duration, lifecycle.Result{Scope: scope, Fingerprint: fingerprint, SwapDifference: swapDifference, Duration: duration}}
 }
 
 // getServedResult returns "" unless worker accepts streams of the version with name.

@@ -92,9 +92,11 @@ type EngineLoad struct {
 	// Why a swap or a reference's load has failed. A wrong answer to a release's check is no such error.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// The time of a swap, with its fingerprint and probe.
-	Duration      *durationpb.Duration `protobuf:"bytes,7,opt,name=duration,proto3" json:"duration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Duration *durationpb.Duration `protobuf:"bytes,7,opt,name=duration,proto3" json:"duration,omitempty"`
+	// Only in a reference's first load: what its swap from random weights to this version has differed from `fingerprint` in, or empty.
+	SwapDifference string `protobuf:"bytes,8,opt,name=swap_difference,json=swapDifference,proto3" json:"swap_difference,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EngineLoad) Reset() {
@@ -174,6 +176,13 @@ func (x *EngineLoad) GetDuration() *durationpb.Duration {
 		return x.Duration
 	}
 	return nil
+}
+
+func (x *EngineLoad) GetSwapDifference() string {
+	if x != nil {
+		return x.SwapDifference
+	}
+	return ""
 }
 
 // ReferenceReport describes the reference engine of a worker with Member.reference.
@@ -725,7 +734,7 @@ var File_gulmora_control_v1_reference_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_reference_proto_rawDesc = "" +
 	"\n" +
-	"\"gulmora/control/v1/reference.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xab\x02\n" +
+	"\"gulmora/control/v1/reference.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xd4\x02\n" +
 	"\n" +
 	"EngineLoad\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -734,7 +743,8 @@ const file_gulmora_control_v1_reference_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\x0e2\x1c.gulmora.control.v1.LoadKindR\x04kind\x12A\n" +
 	"\vfingerprint\x18\x05 \x01(\v2\x1f.gulmora.control.v1.FingerprintR\vfingerprint\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x125\n" +
-	"\bduration\x18\a \x01(\v2\x19.google.protobuf.DurationR\bduration\"\\\n" +
+	"\bduration\x18\a \x01(\v2\x19.google.protobuf.DurationR\bduration\x12'\n" +
+	"\x0fswap_difference\x18\b \x01(\tR\x0eswapDifference\"\\\n" +
 	"\x0fReferenceReport\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\"\xed\x02\n" +

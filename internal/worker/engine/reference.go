@@ -15,6 +15,8 @@ type Reference interface {
 	// loader. weights have the reference's profile, and the caller verifies their files.
 	// After an error the process is unusable, and the caller closes it.
 	LoadVersion(ctx context.Context, weights *store.Version) error
+	// SwapVersion overwrites the model's weights as Process.Swap does. It has the contract of LoadVersion.
+	SwapVersion(ctx context.Context, weights *store.Version) error
 	// Failed delivers the cause if the process becomes unusable.
 	Failed() <-chan error
 	// Close frees the process's memory before it returns.

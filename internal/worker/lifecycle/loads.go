@@ -30,7 +30,9 @@ func (l *loadLog) addLoad(now time.Time, engine *Engine, kind controlv1.LoadKind
 	}
 	// The time keeps the IDs apart from those of the worker's earlier processes.
 	l.lastID = max(l.lastID+1, uint64(max(now.UnixNano(), 0)))
-	load := &controlv1.EngineLoad{Id: l.lastID, Digest: bytes.Clone(engine.Version[:]), Scope: engine.Scope, Kind: kind, Fingerprint: result.Fingerprint}
+	load := &controlv1.EngineLoad{
+		Id: l.lastID, Digest: bytes.Clone(engine.Version[:]), Scope: engine.Scope, Kind: kind, Fingerprint: result.Fingerprint, SwapDifference: result.SwapDifference,
+	}
 	if result.Fingerprint == nil {
 		load.Error = controlapi.EncodeError(result.Err)
 	}

@@ -45,5 +45,14 @@ func (r *reference) LoadVersion(ctx context.Context, weights *store.Version) err
 	return backoff.Sleep(ctx, time.Until(endTime))
 }
 
+// SwapVersion implements engine.Reference.
+func (r *reference) SwapVersion(ctx context.Context, weights *store.Version) error {
+	swapped, err := r.Detach().Swap(ctx, weights, nil)
+	if err == nil {
+		r.instance = swapped.(*instance)
+	}
+	return err
+}
+
 // Failed implements engine.Reference. The fake engine fails only on requests.
 func (*reference) Failed() <-chan error { return nil }

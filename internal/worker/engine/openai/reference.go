@@ -30,6 +30,11 @@ func (r *reference) LoadVersion(ctx context.Context, weights *store.Version) err
 	return r.loadInPlace(ctx, weights, "gulmora_rebuild")
 }
 
+// SwapVersion keeps the prefix cache, because each request of a fingerprint has a salt of its own.
+func (r *reference) SwapVersion(ctx context.Context, weights *store.Version) error {
+	return r.loadInPlace(ctx, weights, "gulmora_swap")
+}
+
 func (r *reference) Failed() <-chan error { return r.failed }
 
 func (r *reference) Close() {

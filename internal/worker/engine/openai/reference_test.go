@@ -85,6 +85,8 @@ func TestReferenceOnVLLM(t *testing.T) {
 	t.Run("it starts with random weights, and then equals a fresh start", func(t *testing.T) {
 		fresh := takeFingerprint(t, f.loaded)
 		require.Equal(t, "its parameters", controlapi.DescribeFingerprintDifference(takeFingerprint(t, f.reference), fresh))
+		require.NoError(t, f.reference.SwapVersion(t.Context(), f.versions[0]))
+		require.Equal(t, fresh.String(), takeFingerprint(t, f.reference).String(), "a healthy swap from random weights")
 		for _, weights := range []*store.Version{f.versions[1], f.versions[0]} {
 			require.NoError(t, f.reference.LoadVersion(t.Context(), weights))
 		}
@@ -114,7 +116,7 @@ func TestReferenceOnVLLM(t *testing.T) {
 			require.Regexp(t, expected, f.compareSwap(t))
 		})
 	}
-	t.Run("closure after a small release", func(t *testing.T) {
+	t.Run("closure after a small release, without a swap from random weights", func(t *testing.T) {
 		const relativeChange = 0.003
 		original, changed := f.versions, server.GenerateModel(2)
 		defer func() { f.versions = original }()
@@ -148,6 +150,21 @@ func TestReferenceOnVLLM(t *testing.T) {
 			t.Fatal("the reference has not failed")
 		}
 	})
+}
+
+// The test has the steps of a worker's first load into a reference. It needs no release, so the size of one is irrelevant.
+func TestSwapFromRandomWeightsExposesAClosureInAReferenceOnVLLM(t *testing.T) {
+	server, _ := enginetest.GetSwappingVLLMServer(t, "DERIVED_TENSOR=closure")
+	f := newReferenceFixture(t, server, server.GenerateModel(1))
+	takeFingerprint(t, f.reference)
+	require.NoError(t, f.reference.SwapVersion(t.Context(), f.versions[0]))
+	swapped := takeFingerprint(t, f.reference)
+	require.NoError(t, f.reference.LoadVersion(t.Context(), f.versions[0]))
+	loaded := takeFingerprint(t, f.reference)
+	difference := controlapi.DescribeFingerprintDifference(loaded, swapped)
+	t.Log(difference)
+	require.Regexp(t, `^its logprobs, by`, difference)
+	require.Empty(t, controlapi.DescribeFingerprintDifference(takeFingerprint(t, f.loaded), loaded), "only a load that equals a fresh start bans the scope")
 }
 
 // Compiled code keeps the float of the version that it was compiled for, in a process and in the compile cache.

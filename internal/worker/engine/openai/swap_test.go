@@ -191,6 +191,9 @@ func TestSwapOnVLLMWithTwoRanks(t *testing.T) {
 	f.loaded = fresh[1].(engine.Swappable)
 
 	t.Run("a reference equals each fresh start", func(t *testing.T) {
+		takeFingerprint(t, rebuilt)
+		require.NoError(t, rebuilt.SwapVersion(t.Context(), f.versions[0]))
+		require.Empty(t, controlapi.DescribeFingerprintDifference(takeFingerprint(t, fresh[0].(engine.Swappable)), takeFingerprint(t, rebuilt)))
 		for index, started := range fresh {
 			require.NoError(t, rebuilt.LoadVersion(t.Context(), f.versions[index]))
 			require.Empty(t, controlapi.DescribeFingerprintDifference(takeFingerprint(t, started.(engine.Swappable)), takeFingerprint(t, rebuilt)))
