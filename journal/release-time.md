@@ -52,6 +52,9 @@ The fleet uses 12-14 cores during a transfer.
 
 The 9.4 s above the floor in the weekly release are about 3.5 s for the relay's start, 2.9 s for other traffic and framing, 2.3 s for the last trial's assignment and drain, and 0.7 s for the commit.
 
+Three later runs of 19d5e62e on a quiet 32-core machine, with 30 s starts, took 58.05, 58.23 and 58.26 s for the first release, 59.90, 59.13 and 58.97 s for the second,
+and 8.32, 8.15 and 7.69 s for the rollback. No request failed. Their leader was in an origin's site too, so they do not show these changes' own gain either.
+
 ## What stands in the way
 
 - **The relay's start costs about 3.5 s.** The manifest is 219 kB, or 0.5% of the coded bytes, and ten copies leave through two links. The first sites' blocks then compete with the last sites' manifests. Links are
