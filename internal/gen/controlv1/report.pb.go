@@ -278,7 +278,9 @@ type WorkerVersion struct {
 	// It is false after a wrong answer to a check, which must not get another chance.
 	AwaitsRetry bool `protobuf:"varint,140,opt,name=awaits_retry,json=awaitsRetry,proto3" json:"awaits_retry,omitempty"`
 	// The load is waiting only for the release's checks, which end at the commit in a site that has passed them.
-	IsChecking    bool `protobuf:"varint,160,opt,name=is_checking,json=isChecking,proto3" json:"is_checking,omitempty"`
+	IsChecking bool `protobuf:"varint,160,opt,name=is_checking,json=isChecking,proto3" json:"is_checking,omitempty"`
+	// An engine that has passed its checks holds the version and is asleep. The state is VERIFIED, or LOADING while another engine falls asleep for its wake.
+	IsAsleep      bool `protobuf:"varint,100,opt,name=is_asleep,json=isAsleep,proto3" json:"is_asleep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +395,13 @@ func (x *WorkerVersion) GetAwaitsRetry() bool {
 func (x *WorkerVersion) GetIsChecking() bool {
 	if x != nil {
 		return x.IsChecking
+	}
+	return false
+}
+
+func (x *WorkerVersion) GetIsAsleep() bool {
+	if x != nil {
+		return x.IsAsleep
 	}
 	return false
 }
@@ -1172,7 +1181,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\tlost_bans\x18r \x03(\v2\x1b.gulmora.control.v1.SwapBanR\blostBans\x12%\n" +
 	"\x0estored_digests\x18\r \x03(\fR\rstoredDigests\x12\x1d\n" +
 	"\n" +
-	"slot_count\x18d \x01(\x03R\tslotCountJ\x04\bo\x10p\"\xec\x03\n" +
+	"slot_count\x18d \x01(\x03R\tslotCountJ\x04\bo\x10p\"\x89\x04\n" +
 	"\rWorkerVersion\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x126\n" +
 	"\x05state\x18\x02 \x01(\x0e2 .gulmora.control.v1.VersionStateR\x05state\x12!\n" +
@@ -1187,7 +1196,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\aload_id\x18p \x01(\x04R\x06loadId\x12\"\n" +
 	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\x12 \n" +
 	"\vis_checking\x18\xa0\x01 \x01(\bR\n" +
-	"isCheckingJ\x04\b\f\x10\rJ\x04\bo\x10pJ\x06\b\xa1\x01\x10\xa2\x01\"\xf0\b\n" +
+	"isChecking\x12\x1b\n" +
+	"\tis_asleep\x18d \x01(\bR\bisAsleepJ\x04\b\f\x10\rJ\x04\bo\x10pJ\x06\b\xa1\x01\x10\xa2\x01\"\xf0\b\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +

@@ -91,6 +91,14 @@ type LoadForecast struct {
 	Scope *SwapScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Set with `swaps`: the latest start, which a confirmation without a reference engine costs. Absent if none is known.
 	StartDuration *durationpb.Duration `protobuf:"bytes,7,opt,name=start_duration,json=startDuration,proto3" json:"start_duration,omitempty"`
+	// The version's engine is asleep, falling asleep or waking. `duration` is then the sleep of the awake engine, if any, and the wake.
+	Wakes bool `protobuf:"varint,100,opt,name=wakes,proto3" json:"wakes,omitempty"`
+	// Set with a start or a wake: the engine that it replaces sleeps or is asleep, and the version's own engine sleeps when its assignment ends.
+	KeepsSleeper bool `protobuf:"varint,101,opt,name=keeps_sleeper,json=keepsSleeper,proto3" json:"keeps_sleeper,omitempty"`
+	// Set with `keeps_sleeper`: one sleep and one wake with its checks, which a change between the two versions then takes. Absent before the worker's first sleep.
+	SwitchDuration *durationpb.Duration `protobuf:"bytes,102,opt,name=switch_duration,json=switchDuration,proto3" json:"switch_duration,omitempty"`
+	// Why engines that are configured to sleep do not: the sleeper does not fit in memory, or a sleep or a wake has failed on this worker.
+	SleepProblem  string `protobuf:"bytes,103,opt,name=sleep_problem,json=sleepProblem,proto3" json:"sleep_problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +173,34 @@ func (x *LoadForecast) GetStartDuration() *durationpb.Duration {
 		return x.StartDuration
 	}
 	return nil
+}
+
+func (x *LoadForecast) GetWakes() bool {
+	if x != nil {
+		return x.Wakes
+	}
+	return false
+}
+
+func (x *LoadForecast) GetKeepsSleeper() bool {
+	if x != nil {
+		return x.KeepsSleeper
+	}
+	return false
+}
+
+func (x *LoadForecast) GetSwitchDuration() *durationpb.Duration {
+	if x != nil {
+		return x.SwitchDuration
+	}
+	return nil
+}
+
+func (x *LoadForecast) GetSleepProblem() string {
+	if x != nil {
+		return x.SleepProblem
+	}
+	return ""
 }
 
 // SwapScope is the engines whose fingerprints are comparable.
@@ -664,14 +700,18 @@ var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\n" +
-	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xaf\x02\n" +
+	"\x1dgulmora/control/v1/swap.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd3\x03\n" +
 	"\fLoadForecast\x12\x14\n" +
 	"\x05swaps\x18\x01 \x01(\bR\x05swaps\x125\n" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12%\n" +
 	"\x0erestart_reason\x18\x03 \x01(\tR\rrestartReason\x12.\n" +
 	"\x13host_memory_problem\x18\x04 \x01(\tR\x11hostMemoryProblem\x123\n" +
 	"\x05scope\x18\x06 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12@\n" +
-	"\x0estart_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\rstartDurationJ\x04\b\x05\x10\x06\"A\n" +
+	"\x0estart_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\rstartDuration\x12\x14\n" +
+	"\x05wakes\x18d \x01(\bR\x05wakes\x12#\n" +
+	"\rkeeps_sleeper\x18e \x01(\bR\fkeepsSleeper\x12B\n" +
+	"\x0fswitch_duration\x18f \x01(\v2\x19.google.protobuf.DurationR\x0eswitchDuration\x12#\n" +
+	"\rsleep_problem\x18g \x01(\tR\fsleepProblemJ\x04\b\x05\x10\x06\"A\n" +
 	"\tSwapScope\x12\x18\n" +
 	"\aprofile\x18\x01 \x01(\fR\aprofile\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\"\xc4\x01\n" +
@@ -752,21 +792,22 @@ var file_gulmora_control_v1_swap_proto_depIdxs = []int32{
 	8,  // 0: gulmora.control.v1.LoadForecast.duration:type_name -> google.protobuf.Duration
 	2,  // 1: gulmora.control.v1.LoadForecast.scope:type_name -> gulmora.control.v1.SwapScope
 	8,  // 2: gulmora.control.v1.LoadForecast.start_duration:type_name -> google.protobuf.Duration
-	2,  // 3: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
-	2,  // 4: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
-	0,  // 5: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
-	3,  // 6: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
-	8,  // 7: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
-	5,  // 8: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
-	5,  // 9: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
-	5,  // 10: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
-	3,  // 11: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
-	4,  // 12: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 3: gulmora.control.v1.LoadForecast.switch_duration:type_name -> google.protobuf.Duration
+	2,  // 4: gulmora.control.v1.SwapCheck.scope:type_name -> gulmora.control.v1.SwapScope
+	2,  // 5: gulmora.control.v1.SwapVerdict.scope:type_name -> gulmora.control.v1.SwapScope
+	0,  // 6: gulmora.control.v1.SwapVerdict.result:type_name -> gulmora.control.v1.SwapVerdict.Result
+	3,  // 7: gulmora.control.v1.SwapVerdict.check:type_name -> gulmora.control.v1.SwapCheck
+	8,  // 8: gulmora.control.v1.SwapVerdict.swap_duration:type_name -> google.protobuf.Duration
+	5,  // 9: gulmora.control.v1.SwapVerdict.references:type_name -> gulmora.control.v1.SwapReference
+	5,  // 10: gulmora.control.v1.SwapVerdict.agreements:type_name -> gulmora.control.v1.SwapReference
+	5,  // 11: gulmora.control.v1.SwapVerdict.tie_breaks:type_name -> gulmora.control.v1.SwapReference
+	3,  // 12: gulmora.control.v1.UpdateSwaps.check:type_name -> gulmora.control.v1.SwapCheck
+	4,  // 13: gulmora.control.v1.UpdateSwaps.verdict:type_name -> gulmora.control.v1.SwapVerdict
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_swap_proto_init() }

@@ -13,6 +13,8 @@ type Inspection struct {
 	// NoSwapReason is why an engine that holds the version cannot swap. If it is
 	// empty, the version's instances implement Swappable.
 	NoSwapReason string
+	// NoSleepReason is why an engine that holds the version cannot sleep. It can if this is empty and its instance implements Sleepable.
+	NoSleepReason string
 }
 
 // Swappable is an instance whose process can outlive it.

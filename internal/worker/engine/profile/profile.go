@@ -40,11 +40,22 @@ var (
 	provenanceKeys = []string{"_name_or_path", "transformers_version"}
 )
 
+// TemplateFiles hold only a chat template.
+var TemplateFiles = []string{"chat_template.jinja", "chat_template.json"}
+
+// DefaultKeys has, by file, the JSON members that only give defaults to requests. Stop tokens are not among them, because an engine's core reads those.
+var DefaultKeys = map[string][]string{
+	"tokenizer_config.json":  {"chat_template"},
+	"generation_config.json": {"do_sample", "max_new_tokens", "min_p", "repetition_penalty", "temperature", "top_k", "top_p"},
+}
+
 // Profile is immutable. The zero value equals no computed one.
 type Profile struct {
 	// parts is keyed by a file's path or another name for an operator.
 	parts  map[string]core.Digest
 	digest core.Digest
+	// defaults covers every file of which Options.SwapsDefaults omits something.
+	defaults core.Digest
 }
 
 // Options describe the engine.
@@ -55,18 +66,30 @@ type Options struct {
 	IsOpaqueWeights func(path string) bool
 	// IgnoredPaths are further files that do not count.
 	IgnoredPaths []string
+	// SwapsDefaults means that a swap applies TemplateFiles and DefaultKeys as a start does, so that they do not count unless Command names their file.
+	SwapsDefaults bool
 }
 
 // Compute returns the profile of weights, whose blocks must be staged. Only safetensors
 // files at the top level are weights, except an adapter's. Any other file counts with its whole content.
 func Compute(weights *store.Version, options Options) (Profile, error) {
 	parts := map[string]core.Digest{commandPart: hashStrings(options.Command)}
-	var tensors []string
+	var tensors, defaults []string
 	var opaqueBytes int64
 	for index, file := range weights.Files() {
 		isNamed := slices.ContainsFunc(options.Command, func(argument string) bool { return strings.Contains(argument, "/"+file.Path) })
 		if !isNamed && ignoredPattern.MatchString(file.Path) || file.Path == release.FileName || slices.Contains(options.IgnoredPaths, file.Path) {
 			continue
+		}
+		var omittedKeys []string
+		if isTemplate := slices.Contains(TemplateFiles, file.Path); options.SwapsDefaults && !isNamed && (isTemplate || DefaultKeys[file.Path] != nil) {
+			digest, err := hashFile(weights, index, nil)
+			if err != nil {
+				return Profile{}, err
+			}
+			if defaults, omittedKeys = append(defaults, file.Path, digest.String()), DefaultKeys[file.Path]; isTemplate {
+				continue
+			}
 		}
 		described, err := describeTensors(weights, index)
 		switch {
@@ -77,7 +100,7 @@ func Compute(weights *store.Version, options Options) (Profile, error) {
 		case options.IsOpaqueWeights != nil && options.IsOpaqueWeights(file.Path):
 			opaqueBytes += file.Size
 		default:
-			if parts[file.Path], err = hashFile(weights, index); err != nil {
+			if parts[file.Path], err = hashFile(weights, index, omittedKeys); err != nil {
 				return Profile{}, err
 			}
 		}
@@ -88,7 +111,7 @@ func Compute(weights *store.Version, options Options) (Profile, error) {
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		described = append(described, name, parts[name].String())
 	}
-	return Profile{parts, hashStrings(described)}, nil
+	return Profile{parts, hashStrings(described), hashStrings(defaults)}, nil
 }
 
 // describeTensors returns tensor.ErrFormat for a file that is not weights.
@@ -104,7 +127,7 @@ func describeTensors(weights *store.Version, fileIndex int) (described []string,
 	return described, err
 }
 
-func hashFile(weights *store.Version, fileIndex int) (core.Digest, error) {
+func hashFile(weights *store.Version, fileIndex int, omittedKeys []string) (core.Digest, error) {
 	file := weights.Files()[fileIndex]
 	if file.Size > maxReadSize {
 		return weights.Manifest().HashFile(fileIndex), nil
@@ -114,9 +137,12 @@ func hashFile(weights *store.Version, fileIndex int) (core.Digest, error) {
 		return core.Digest{}, err
 	}
 	if slices.Contains(configFiles, file.Path) {
+		omittedKeys = slices.Concat(omittedKeys, provenanceKeys)
+	}
+	if len(omittedKeys) > 0 {
 		var members map[string]json.RawMessage
 		if parseErr := json.Unmarshal(content, &members); parseErr == nil {
-			maps.DeleteFunc(members, func(key string, _ json.RawMessage) bool { return slices.Contains(provenanceKeys, key) })
+			maps.DeleteFunc(members, func(key string, _ json.RawMessage) bool { return slices.Contains(omittedKeys, key) })
 			content, err = json.Marshal(members)
 		}
 	}
@@ -127,6 +153,9 @@ func hashStrings(values []string) core.Digest { return sha256.Sum256(fmt.Appendf
 
 // Digest is equal exactly for equal profiles.
 func (p Profile) Digest() core.Digest { return p.digest }
+
+// HasSameDefaults reports whether a swap between p and next keeps the chat template and the generation defaults.
+func (p Profile) HasSameDefaults(next Profile) bool { return p.defaults == next.defaults }
 
 // DescribeDifference names a part in which next differs from p, or returns "" if they are equal.
 func (p Profile) DescribeDifference(next Profile) string {
