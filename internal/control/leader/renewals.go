@@ -127,9 +127,9 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 	} else if err != nil {
 		response.Refusal = fmt.Sprintf("router %s %v: %s", renewal.GetRouter(), err, divergenceRemedy)
 	} else if err := l.state.CheckGrant(renewal); err != nil {
-		response.Refusal = err.Error()
+		response.Refusal, response.IsHistoryConfirmed = err.Error(), !l.state.IsRecovering()
 	} else {
-		response.Grant = l.newGrant(queued.receivedAt, ttl)
+		response.Grant, response.IsHistoryConfirmed = l.newGrant(queued.receivedAt, ttl), true
 	}
 	return response
 }

@@ -1091,8 +1091,10 @@ func (x *DrainSite) GetDrained() bool {
 
 // RemoveSite unregisters every node of a drained site.
 type RemoveSite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Set by the leader if the other witnesses form no quorum: the command sets WitnessMember.is_stopped.
+	IsStopped     bool `protobuf:"varint,160,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1132,6 +1134,13 @@ func (x *RemoveSite) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveSite) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
 }
 
 // RegisterNode adds or updates the entry of the node that requests it.
@@ -1604,10 +1613,12 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\adrained\x18\x02 \x01(\bR\adrained\"9\n" +
 	"\tDrainSite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\adrained\x18\x02 \x01(\bR\adrained\" \n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"@\n" +
 	"\n" +
 	"RemoveSite\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xc9\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"is_stopped\x18\xa0\x01 \x01(\bR\tisStopped\"\xc9\x01\n" +
 	"\fRegisterNode\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.gulmora.control.v1.MemberR\x06member\x12\x12\n" +
 	"\x04join\x18\x02 \x01(\bR\x04join\x126\n" +

@@ -156,6 +156,8 @@ type DesiredState struct {
 	ReferenceTable []*ScopeRecord `protobuf:"bytes,112,rep,name=reference_table,json=referenceTable,proto3" json:"reference_table,omitempty"`
 	// The sites in which no worker had loaded `current` at its commit, and those added since. Their workers must run its checks.
 	UntriedSites []string `protobuf:"bytes,160,rep,name=untried_sites,json=untriedSites,proto3" json:"untried_sites,omitempty"`
+	// Absent below cluster version 6, and until a leader has set its extension_limit.
+	Fencing *Fencing `protobuf:"bytes,161,opt,name=fencing,proto3" json:"fencing,omitempty"`
 	// The sites whose routers get no lease, so that a wave can commit without them. Sorted. Empty below cluster version 6.
 	WithdrawnSites []string `protobuf:"bytes,80,rep,name=withdrawn_sites,json=withdrawnSites,proto3" json:"withdrawn_sites,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -405,6 +407,13 @@ func (x *DesiredState) GetReferenceTable() []*ScopeRecord {
 func (x *DesiredState) GetUntriedSites() []string {
 	if x != nil {
 		return x.UntriedSites
+	}
+	return nil
+}
+
+func (x *DesiredState) GetFencing() *Fencing {
+	if x != nil {
+		return x.Fencing
 	}
 	return nil
 }
@@ -988,7 +997,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xe0\r\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/fencing.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x98\x0e\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -1023,7 +1032,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"swap_check\x18n \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\tswapCheck\x12D\n" +
 	"\rswap_verdicts\x18o \x03(\v2\x1f.gulmora.control.v1.SwapVerdictR\fswapVerdicts\x12H\n" +
 	"\x0freference_table\x18p \x03(\v2\x1f.gulmora.control.v1.ScopeRecordR\x0ereferenceTable\x12$\n" +
-	"\runtried_sites\x18\xa0\x01 \x03(\tR\funtriedSites\x12'\n" +
+	"\runtried_sites\x18\xa0\x01 \x03(\tR\funtriedSites\x126\n" +
+	"\afencing\x18\xa1\x01 \x01(\v2\x1b.gulmora.control.v1.FencingR\afencing\x12'\n" +
 	"\x0fwithdrawn_sites\x18P \x03(\tR\x0ewithdrawnSites\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1116,8 +1126,9 @@ var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
 	(*SwapCheck)(nil),           // 13: gulmora.control.v1.SwapCheck
 	(*SwapVerdict)(nil),         // 14: gulmora.control.v1.SwapVerdict
 	(*ScopeRecord)(nil),         // 15: gulmora.control.v1.ScopeRecord
-	(*Access)(nil),              // 16: gulmora.control.v1.Access
-	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
+	(*Fencing)(nil),             // 16: gulmora.control.v1.Fencing
+	(*Access)(nil),              // 17: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
@@ -1135,21 +1146,22 @@ var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
 	13, // 12: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
 	14, // 13: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
 	15, // 14: gulmora.control.v1.DesiredState.reference_table:type_name -> gulmora.control.v1.ScopeRecord
-	3,  // 15: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
-	6,  // 16: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	3,  // 17: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	7,  // 18: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	16, // 19: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
-	10, // 20: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
-	11, // 21: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
-	4,  // 22: gulmora.control.v1.RegistryDelta.changes:type_name -> gulmora.control.v1.Registry
-	3,  // 23: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	17, // 24: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 15: gulmora.control.v1.DesiredState.fencing:type_name -> gulmora.control.v1.Fencing
+	3,  // 16: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	6,  // 17: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	3,  // 18: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	7,  // 19: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	17, // 20: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	10, // 21: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
+	11, // 22: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
+	4,  // 23: gulmora.control.v1.RegistryDelta.changes:type_name -> gulmora.control.v1.Registry
+	3,  // 24: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	18, // 25: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -1158,6 +1170,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_access_proto_init()
+	file_gulmora_control_v1_fencing_proto_init()
 	file_gulmora_control_v1_history_proto_init()
 	file_gulmora_control_v1_reference_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()

@@ -50,6 +50,11 @@ type Entry struct {
 	//	*Entry_UpdateSwaps
 	//	*Entry_UpdateReferences
 	//	*Entry_RequireCanary
+	//	*Entry_SetWitnesses
+	//	*Entry_SetExtensionLimit
+	//	*Entry_RecordSeal
+	//	*Entry_SuspendSites
+	//	*Entry_BlockHolder
 	//	*Entry_RevokeNodes
 	//	*Entry_SetWithdrawnSites
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
@@ -268,6 +273,51 @@ func (x *Entry) GetRequireCanary() *RequireCanary {
 	return nil
 }
 
+func (x *Entry) GetSetWitnesses() *SetWitnesses {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_SetWitnesses); ok {
+			return x.SetWitnesses
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSetExtensionLimit() *SetExtensionLimit {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_SetExtensionLimit); ok {
+			return x.SetExtensionLimit
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetRecordSeal() *RecordSeal {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_RecordSeal); ok {
+			return x.RecordSeal
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSuspendSites() *SuspendSites {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_SuspendSites); ok {
+			return x.SuspendSites
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetBlockHolder() *BlockHolder {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_BlockHolder); ok {
+			return x.BlockHolder
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetRevokeNodes() *RevokeNodes {
 	if x != nil {
 		if x, ok := x.Operation.(*Entry_RevokeNodes); ok {
@@ -358,6 +408,26 @@ type Entry_RequireCanary struct {
 	RequireCanary *RequireCanary `protobuf:"bytes,160,opt,name=require_canary,json=requireCanary,proto3,oneof"`
 }
 
+type Entry_SetWitnesses struct {
+	SetWitnesses *SetWitnesses `protobuf:"bytes,161,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
+}
+
+type Entry_SetExtensionLimit struct {
+	SetExtensionLimit *SetExtensionLimit `protobuf:"bytes,162,opt,name=set_extension_limit,json=setExtensionLimit,proto3,oneof"`
+}
+
+type Entry_RecordSeal struct {
+	RecordSeal *RecordSeal `protobuf:"bytes,163,opt,name=record_seal,json=recordSeal,proto3,oneof"`
+}
+
+type Entry_SuspendSites struct {
+	SuspendSites *SuspendSites `protobuf:"bytes,164,opt,name=suspend_sites,json=suspendSites,proto3,oneof"`
+}
+
+type Entry_BlockHolder struct {
+	BlockHolder *BlockHolder `protobuf:"bytes,165,opt,name=block_holder,json=blockHolder,proto3,oneof"`
+}
+
 type Entry_RevokeNodes struct {
 	RevokeNodes *RevokeNodes `protobuf:"bytes,90,opt,name=revoke_nodes,json=revokeNodes,proto3,oneof"`
 }
@@ -399,6 +469,16 @@ func (*Entry_UpdateSwaps) isEntry_Operation() {}
 func (*Entry_UpdateReferences) isEntry_Operation() {}
 
 func (*Entry_RequireCanary) isEntry_Operation() {}
+
+func (*Entry_SetWitnesses) isEntry_Operation() {}
+
+func (*Entry_SetExtensionLimit) isEntry_Operation() {}
+
+func (*Entry_RecordSeal) isEntry_Operation() {}
+
+func (*Entry_SuspendSites) isEntry_Operation() {}
+
+func (*Entry_BlockHolder) isEntry_Operation() {}
 
 func (*Entry_RevokeNodes) isEntry_Operation() {}
 
@@ -1374,6 +1454,12 @@ type Snapshot struct {
 	PendingRevocations []string `protobuf:"bytes,91,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
 	// By site, the last entry that changed its members or its drain. Registry.log_index applies to an absent site, as below cluster version 5.
 	SiteChangeIndexes map[string]uint64 `protobuf:"bytes,160,rep,name=site_change_indexes,json=siteChangeIndexes,proto3" json:"site_change_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The latest barrier whose seal has ended.
+	SealedIndex uint64 `protobuf:"varint,161,opt,name=sealed_index,json=sealedIndex,proto3" json:"sealed_index,omitempty"`
+	// By site, the barrier since which none of its routers may ask for an extension.
+	SuspensionIndexes map[string]uint64 `protobuf:"bytes,162,rep,name=suspension_indexes,json=suspensionIndexes,proto3" json:"suspension_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The entry that last set Fencing.witnesses.
+	WitnessChangeIndex uint64 `protobuf:"varint,163,opt,name=witness_change_index,json=witnessChangeIndex,proto3" json:"witness_change_index,omitempty"`
 	// The sites that were removed during or after a recovery, whose nodes removed_nodes may therefore lack. Sorted. Empty below cluster version 5.
 	RemovedSites []string `protobuf:"bytes,141,rep,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
 	// As Registry.name_bindings, for the names whose tombstones were dropped or that only a lost log had. Empty below cluster version 5.
@@ -1531,6 +1617,27 @@ func (x *Snapshot) GetSiteChangeIndexes() map[string]uint64 {
 	return nil
 }
 
+func (x *Snapshot) GetSealedIndex() uint64 {
+	if x != nil {
+		return x.SealedIndex
+	}
+	return 0
+}
+
+func (x *Snapshot) GetSuspensionIndexes() map[string]uint64 {
+	if x != nil {
+		return x.SuspensionIndexes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetWitnessChangeIndex() uint64 {
+	if x != nil {
+		return x.WitnessChangeIndex
+	}
+	return 0
+}
+
 func (x *Snapshot) GetRemovedSites() []string {
 	if x != nil {
 		return x.RemovedSites
@@ -1557,7 +1664,12 @@ type Holder struct {
 	// No grant of the holder outlasts the proposal of `grant_index` by more than this.
 	Ttl *durationpb.Duration `protobuf:"bytes,5,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Early activation waits for this holder.
-	MustRelease   bool `protobuf:"varint,6,opt,name=must_release,json=mustRelease,proto3" json:"must_release,omitempty"`
+	MustRelease bool `protobuf:"varint,6,opt,name=must_release,json=mustRelease,proto3" json:"must_release,omitempty"`
+	// Renewal.voters of the latest grant, and the entry whose grant changed them, or 0. Both are empty below cluster version 6.
+	Voters           []string `protobuf:"bytes,160,rep,name=voters,proto3" json:"voters,omitempty"`
+	VoterChangeIndex uint64   `protobuf:"varint,161,opt,name=voter_change_index,json=voterChangeIndex,proto3" json:"voter_change_index,omitempty"`
+	// A majority of `voters` votes for none of its grants, so it admits nothing until its next one.
+	IsBlocked     bool `protobuf:"varint,162,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1742,27 @@ func (x *Holder) GetTtl() *durationpb.Duration {
 func (x *Holder) GetMustRelease() bool {
 	if x != nil {
 		return x.MustRelease
+	}
+	return false
+}
+
+func (x *Holder) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Holder) GetVoterChangeIndex() uint64 {
+	if x != nil {
+		return x.VoterChangeIndex
+	}
+	return 0
+}
+
+func (x *Holder) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
 	}
 	return false
 }
@@ -1720,8 +1853,10 @@ type Recovery struct {
 	RestoredRegistry *Registry `protobuf:"bytes,11,opt,name=restored_registry,json=restoredRegistry,proto3" json:"restored_registry,omitempty"`
 	// The nodes that are registered only because a router's record has them. Sorted.
 	RestoredNodes []string `protobuf:"bytes,12,rep,name=restored_nodes,json=restoredNodes,proto3" json:"restored_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The routers that an operator drained during this recovery, which states that they are stopped. Sorted. Empty below cluster version 6.
+	StoppedRouters []string `protobuf:"bytes,160,rep,name=stopped_routers,json=stoppedRouters,proto3" json:"stopped_routers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1838,11 +1973,18 @@ func (x *Recovery) GetRestoredNodes() []string {
 	return nil
 }
 
+func (x *Recovery) GetStoppedRouters() []string {
+	if x != nil {
+		return x.StoppedRouters
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x9b\f\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/fencing.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x94\x0f\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
@@ -1864,7 +2006,13 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rset_ttl_limit\x18\x15 \x01(\v2\x1f.gulmora.control.v1.SetTtlLimitH\x00R\vsetTtlLimit\x12D\n" +
 	"\fupdate_swaps\x18n \x01(\v2\x1f.gulmora.control.v1.UpdateSwapsH\x00R\vupdateSwaps\x12S\n" +
 	"\x11update_references\x18o \x01(\v2$.gulmora.control.v1.UpdateReferencesH\x00R\x10updateReferences\x12K\n" +
-	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanary\x12D\n" +
+	"\x0erequire_canary\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.RequireCanaryH\x00R\rrequireCanary\x12H\n" +
+	"\rset_witnesses\x18\xa1\x01 \x01(\v2 .gulmora.control.v1.SetWitnessesH\x00R\fsetWitnesses\x12X\n" +
+	"\x13set_extension_limit\x18\xa2\x01 \x01(\v2%.gulmora.control.v1.SetExtensionLimitH\x00R\x11setExtensionLimit\x12B\n" +
+	"\vrecord_seal\x18\xa3\x01 \x01(\v2\x1e.gulmora.control.v1.RecordSealH\x00R\n" +
+	"recordSeal\x12H\n" +
+	"\rsuspend_sites\x18\xa4\x01 \x01(\v2 .gulmora.control.v1.SuspendSitesH\x00R\fsuspendSites\x12E\n" +
+	"\fblock_holder\x18\xa5\x01 \x01(\v2\x1f.gulmora.control.v1.BlockHolderH\x00R\vblockHolder\x12D\n" +
 	"\frevoke_nodes\x18Z \x01(\v2\x1f.gulmora.control.v1.RevokeNodesH\x00R\vrevokeNodes\x12W\n" +
 	"\x13set_withdrawn_sites\x18P \x01(\v2%.gulmora.control.v1.SetWithdrawnSitesH\x00R\x11setWithdrawnSitesB\v\n" +
 	"\toperation\"\xc4\x01\n" +
@@ -1943,7 +2091,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xd7\t\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xd9\v\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -1963,15 +2111,21 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\vformer_keys\x18\x82\x01 \x03(\fR\n" +
 	"formerKeys\x12/\n" +
 	"\x13pending_revocations\x18[ \x03(\tR\x12pendingRevocations\x12d\n" +
-	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x12$\n" +
+	"\x13site_change_indexes\x18\xa0\x01 \x03(\v23.gulmora.control.v1.Snapshot.SiteChangeIndexesEntryR\x11siteChangeIndexes\x12\"\n" +
+	"\fsealed_index\x18\xa1\x01 \x01(\x04R\vsealedIndex\x12c\n" +
+	"\x12suspension_indexes\x18\xa2\x01 \x03(\v23.gulmora.control.v1.Snapshot.SuspensionIndexesEntryR\x11suspensionIndexes\x121\n" +
+	"\x14witness_change_index\x18\xa3\x01 \x01(\x04R\x12witnessChangeIndex\x12$\n" +
 	"\rremoved_sites\x18\x8d\x01 \x03(\tR\fremovedSites\x12T\n" +
 	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Snapshot.NameBindingsEntryR\fnameBindings\x1aD\n" +
 	"\x16SiteChangeIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
+	"\x16SuspensionIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
 	"\x11NameBindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xda\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -1979,12 +2133,16 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"grantIndex\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12+\n" +
 	"\x03ttl\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12!\n" +
-	"\fmust_release\x18\x06 \x01(\bR\vmustRelease\"u\n" +
+	"\fmust_release\x18\x06 \x01(\bR\vmustRelease\x12\x17\n" +
+	"\x06voters\x18\xa0\x01 \x03(\tR\x06voters\x12-\n" +
+	"\x12voter_change_index\x18\xa1\x01 \x01(\x04R\x10voterChangeIndex\x12\x1e\n" +
+	"\n" +
+	"is_blocked\x18\xa2\x01 \x01(\bR\tisBlocked\"u\n" +
 	"\rCommandResult\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\x04R\trolloutId\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"\xe5\x04\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\"\x8f\x05\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12#\n" +
 	"\rsettled_nodes\x18\x02 \x03(\tR\fsettledNodes\x12B\n" +
@@ -1998,7 +2156,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x19is_backup_in_replaced_log\x18\n" +
 	" \x01(\bR\x15isBackupInReplacedLog\x12I\n" +
 	"\x11restored_registry\x18\v \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10restoredRegistry\x12%\n" +
-	"\x0erestored_nodes\x18\f \x03(\tR\rrestoredNodesB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x0erestored_nodes\x18\f \x03(\tR\rrestoredNodes\x12(\n" +
+	"\x0fstopped_routers\x18\xa0\x01 \x03(\tR\x0estoppedRoutersB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_log_proto_rawDescOnce sync.Once
@@ -2012,7 +2171,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
@@ -2039,25 +2198,31 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	nil,                           // 22: gulmora.control.v1.FinishRecovery.AssignmentsEntry
 	nil,                           // 23: gulmora.control.v1.FinishRecovery.NameBindingsEntry
 	nil,                           // 24: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	nil,                           // 25: gulmora.control.v1.Snapshot.NameBindingsEntry
-	(*Action)(nil),                // 26: gulmora.control.v1.Action
-	(*Command)(nil),               // 27: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),           // 28: gulmora.control.v1.UpdateSwaps
-	(*UpdateReferences)(nil),      // 29: gulmora.control.v1.UpdateReferences
-	(*Renewal)(nil),               // 30: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 32: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 33: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 34: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 35: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 36: gulmora.control.v1.Change
-	(*Member)(nil),                // 37: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 38: gulmora.control.v1.EpochRecord
-	(*Registry)(nil),              // 39: gulmora.control.v1.Registry
+	nil,                           // 25: gulmora.control.v1.Snapshot.SuspensionIndexesEntry
+	nil,                           // 26: gulmora.control.v1.Snapshot.NameBindingsEntry
+	(*Action)(nil),                // 27: gulmora.control.v1.Action
+	(*Command)(nil),               // 28: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 29: gulmora.control.v1.UpdateSwaps
+	(*UpdateReferences)(nil),      // 30: gulmora.control.v1.UpdateReferences
+	(*SetWitnesses)(nil),          // 31: gulmora.control.v1.SetWitnesses
+	(*SetExtensionLimit)(nil),     // 32: gulmora.control.v1.SetExtensionLimit
+	(*RecordSeal)(nil),            // 33: gulmora.control.v1.RecordSeal
+	(*SuspendSites)(nil),          // 34: gulmora.control.v1.SuspendSites
+	(*BlockHolder)(nil),           // 35: gulmora.control.v1.BlockHolder
+	(*Renewal)(nil),               // 36: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 38: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 39: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 40: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 41: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 42: gulmora.control.v1.Change
+	(*Member)(nil),                // 43: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 44: gulmora.control.v1.EpochRecord
+	(*Registry)(nil),              // 45: gulmora.control.v1.Registry
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	26, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	27, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	27, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	28, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
@@ -2071,41 +2236,47 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	13, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
 	16, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	28, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
-	29, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
+	29, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	30, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
 	11, // 17: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
-	10, // 18: gulmora.control.v1.Entry.revoke_nodes:type_name -> gulmora.control.v1.RevokeNodes
-	12, // 19: gulmora.control.v1.Entry.set_withdrawn_sites:type_name -> gulmora.control.v1.SetWithdrawnSites
-	30, // 20: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	31, // 21: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	31, // 22: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	31, // 23: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	21, // 24: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	32, // 25: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	33, // 26: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	22, // 27: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	23, // 28: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	34, // 29: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	18, // 30: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	35, // 31: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	19, // 32: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	31, // 33: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	20, // 34: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	31, // 35: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	36, // 36: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	37, // 37: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	24, // 38: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	25, // 39: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
-	30, // 40: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	31, // 41: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	38, // 42: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	34, // 43: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
-	39, // 44: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 18: gulmora.control.v1.Entry.set_witnesses:type_name -> gulmora.control.v1.SetWitnesses
+	32, // 19: gulmora.control.v1.Entry.set_extension_limit:type_name -> gulmora.control.v1.SetExtensionLimit
+	33, // 20: gulmora.control.v1.Entry.record_seal:type_name -> gulmora.control.v1.RecordSeal
+	34, // 21: gulmora.control.v1.Entry.suspend_sites:type_name -> gulmora.control.v1.SuspendSites
+	35, // 22: gulmora.control.v1.Entry.block_holder:type_name -> gulmora.control.v1.BlockHolder
+	10, // 23: gulmora.control.v1.Entry.revoke_nodes:type_name -> gulmora.control.v1.RevokeNodes
+	12, // 24: gulmora.control.v1.Entry.set_withdrawn_sites:type_name -> gulmora.control.v1.SetWithdrawnSites
+	36, // 25: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	37, // 26: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	37, // 27: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	37, // 28: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	21, // 29: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	38, // 30: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	39, // 31: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	22, // 32: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	23, // 33: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	40, // 34: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	18, // 35: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	41, // 36: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	19, // 37: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	37, // 38: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	20, // 39: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	37, // 40: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	42, // 41: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	43, // 42: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	24, // 43: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	25, // 44: gulmora.control.v1.Snapshot.suspension_indexes:type_name -> gulmora.control.v1.Snapshot.SuspensionIndexesEntry
+	26, // 45: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
+	36, // 46: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	37, // 47: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	44, // 48: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	40, // 49: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
+	45, // 50: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -2117,6 +2288,7 @@ func file_gulmora_control_v1_log_proto_init() {
 	file_gulmora_control_v1_command_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
+	file_gulmora_control_v1_fencing_proto_init()
 	file_gulmora_control_v1_node_service_proto_init()
 	file_gulmora_control_v1_reference_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
@@ -2139,6 +2311,11 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_UpdateSwaps)(nil),
 		(*Entry_UpdateReferences)(nil),
 		(*Entry_RequireCanary)(nil),
+		(*Entry_SetWitnesses)(nil),
+		(*Entry_SetExtensionLimit)(nil),
+		(*Entry_RecordSeal)(nil),
+		(*Entry_SuspendSites)(nil),
+		(*Entry_BlockHolder)(nil),
 		(*Entry_RevokeNodes)(nil),
 		(*Entry_SetWithdrawnSites)(nil),
 	}
@@ -2148,7 +2325,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,8 +45,10 @@ type Renewal struct {
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set while the router's state withdraws its site: that state's log index. The router uses no grant of an earlier entry.
 	SurrenderIndex uint64 `protobuf:"varint,80,opt,name=surrender_index,json=surrenderIndex,proto3" json:"surrender_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The workers whose majority must give the router a site lease while this grant is its highest, or none. Sorted.
+	Voters        []string `protobuf:"bytes,160,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Renewal) Reset() {
@@ -163,6 +165,13 @@ func (x *Renewal) GetSurrenderIndex() uint64 {
 	return 0
 }
 
+func (x *Renewal) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type RenewRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Renewal *Renewal               `protobuf:"bytes,1,opt,name=renewal,proto3" json:"renewal,omitempty"`
@@ -202,8 +211,12 @@ type RenewRequest struct {
 	// The highest log index that the caller has seen of a recovery whose end it has not seen, or 0.
 	// It ignores every state up to that index.
 	OpenRecoveryIndex uint64 `protobuf:"varint,121,opt,name=open_recovery_index,json=openRecoveryIndex,proto3" json:"open_recovery_index,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent if the caller's binary has no witness.
+	Seal *SealReport `protobuf:"bytes,160,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The answers so far to RenewResponse.block_requests.
+	BlockVotes    []*HolderBlock `protobuf:"bytes,161,rep,name=block_votes,json=blockVotes,proto3" json:"block_votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -362,6 +375,20 @@ func (x *RenewRequest) GetOpenRecoveryIndex() uint64 {
 	return 0
 }
 
+func (x *RenewRequest) GetSeal() *SealReport {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetBlockVotes() []*HolderBlock {
+	if x != nil {
+		return x.BlockVotes
+	}
+	return nil
+}
+
 type RenewResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -384,8 +411,12 @@ type RenewResponse struct {
 	LongestRoundTrip *durationpb.Duration `protobuf:"bytes,9,opt,name=longest_round_trip,json=longestRoundTrip,proto3" json:"longest_round_trip,omitempty"`
 	// Set only while the control group is recovering: the name and the generation of the admin's certificate that started the recovery.
 	RecoveryRequester *Credential `protobuf:"bytes,120,opt,name=recovery_requester,json=recoveryRequester,proto3" json:"recovery_requester,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The silent holders of the caller's site that its workers should block. Each response replaces the list.
+	BlockRequests []*HolderBlock `protobuf:"bytes,160,rep,name=block_requests,json=blockRequests,proto3" json:"block_requests,omitempty"`
+	// The group is not recovering, and its history continues the caller's and the fleet's. It can be true without a grant.
+	IsHistoryConfirmed bool `protobuf:"varint,161,opt,name=is_history_confirmed,json=isHistoryConfirmed,proto3" json:"is_history_confirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RenewResponse) Reset() {
@@ -493,6 +524,20 @@ func (x *RenewResponse) GetRecoveryRequester() *Credential {
 		return x.RecoveryRequester
 	}
 	return nil
+}
+
+func (x *RenewResponse) GetBlockRequests() []*HolderBlock {
+	if x != nil {
+		return x.BlockRequests
+	}
+	return nil
+}
+
+func (x *RenewResponse) GetIsHistoryConfirmed() bool {
+	if x != nil {
+		return x.IsHistoryConfirmed
+	}
+	return false
 }
 
 // Grant is a lease. Durations are on the holder's clock: the margin for clock
@@ -985,7 +1030,7 @@ var File_gulmora_control_v1_node_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\n" +
-	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/history.proto\x1a\x1fgulmora/control/v1/report.proto\"\x81\x04\n" +
+	"%gulmora/control/v1/node_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/fencing.proto\x1a gulmora/control/v1/history.proto\x1a\x1fgulmora/control/v1/report.proto\"\x9a\x04\n" +
 	"\aRenewal\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1000,7 +1045,8 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\frelinquished\x18\a \x01(\bR\frelinquished\x12B\n" +
 	"\fepoch_record\x18\b \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0fsurrender_index\x18P \x01(\x04R\x0esurrenderIndex\"\xbf\a\n" +
+	"\x0fsurrender_index\x18P \x01(\x04R\x0esurrenderIndex\x12\x17\n" +
+	"\x06voters\x18\xa0\x01 \x03(\tR\x06voters\"\xb7\b\n" +
 	"\fRenewRequest\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1e.gulmora.control.v1.SiteReportR\x06report\x12\x1d\n" +
@@ -1023,7 +1069,10 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"disk_error\x18H \x01(\tR\tdiskError\x122\n" +
 	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\x12*\n" +
 	"\x11needs_first_lease\x18x \x01(\bR\x0fneedsFirstLease\x12.\n" +
-	"\x13open_recovery_index\x18y \x01(\x04R\x11openRecoveryIndex\"\x9a\x04\n" +
+	"\x13open_recovery_index\x18y \x01(\x04R\x11openRecoveryIndex\x123\n" +
+	"\x04seal\x18\xa0\x01 \x01(\v2\x1e.gulmora.control.v1.SealReportR\x04seal\x12A\n" +
+	"\vblock_votes\x18\xa1\x01 \x03(\v2\x1f.gulmora.control.v1.HolderBlockR\n" +
+	"blockVotes\"\x96\x05\n" +
 	"\rRenewResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
@@ -1036,7 +1085,9 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\fomit_workers\x18P \x01(\bR\vomitWorkers\x12B\n" +
 	"\x0fprocessing_time\x18\b \x01(\v2\x19.google.protobuf.DurationR\x0eprocessingTime\x12G\n" +
 	"\x12longest_round_trip\x18\t \x01(\v2\x19.google.protobuf.DurationR\x10longestRoundTrip\x12M\n" +
-	"\x12recovery_requester\x18x \x01(\v2\x1e.gulmora.control.v1.CredentialR\x11recoveryRequester\"\xf8\x01\n" +
+	"\x12recovery_requester\x18x \x01(\v2\x1e.gulmora.control.v1.CredentialR\x11recoveryRequester\x12G\n" +
+	"\x0eblock_requests\x18\xa0\x01 \x03(\v2\x1f.gulmora.control.v1.HolderBlockR\rblockRequests\x121\n" +
+	"\x14is_history_confirmed\x18\xa1\x01 \x01(\bR\x12isHistoryConfirmed\"\xf8\x01\n" +
 	"\x05Grant\x121\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06expiry\x12B\n" +
 	"\x0fprevious_expiry\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0epreviousExpiry\x128\n" +
@@ -1114,10 +1165,12 @@ var file_gulmora_control_v1_node_service_proto_goTypes = []any{
 	(*ServingState)(nil),              // 17: gulmora.control.v1.ServingState
 	(*HistoryPosition)(nil),           // 18: gulmora.control.v1.HistoryPosition
 	(*Access)(nil),                    // 19: gulmora.control.v1.Access
-	(*DesiredState)(nil),              // 20: gulmora.control.v1.DesiredState
-	(*Credential)(nil),                // 21: gulmora.control.v1.Credential
-	(*Binary)(nil),                    // 22: gulmora.control.v1.Binary
-	(*Member)(nil),                    // 23: gulmora.control.v1.Member
+	(*SealReport)(nil),                // 20: gulmora.control.v1.SealReport
+	(*HolderBlock)(nil),               // 21: gulmora.control.v1.HolderBlock
+	(*DesiredState)(nil),              // 22: gulmora.control.v1.DesiredState
+	(*Credential)(nil),                // 23: gulmora.control.v1.Credential
+	(*Binary)(nil),                    // 24: gulmora.control.v1.Binary
+	(*Member)(nil),                    // 25: gulmora.control.v1.Member
 }
 var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	10, // 0: gulmora.control.v1.Renewal.capacity:type_name -> gulmora.control.v1.SiteCapacity
@@ -1131,33 +1184,36 @@ var file_gulmora_control_v1_node_service_proto_depIdxs = []int32{
 	17, // 8: gulmora.control.v1.RenewRequest.recorded_serving:type_name -> gulmora.control.v1.ServingState
 	18, // 9: gulmora.control.v1.RenewRequest.position:type_name -> gulmora.control.v1.HistoryPosition
 	19, // 10: gulmora.control.v1.RenewRequest.access:type_name -> gulmora.control.v1.Access
-	20, // 11: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	3,  // 12: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
-	15, // 13: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
-	15, // 14: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
-	21, // 15: gulmora.control.v1.RenewResponse.recovery_requester:type_name -> gulmora.control.v1.Credential
-	15, // 16: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
-	15, // 17: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
-	15, // 18: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
-	15, // 19: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
-	22, // 20: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
-	11, // 21: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	20, // 22: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
-	23, // 23: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
-	19, // 24: gulmora.control.v1.ReportRevocationsRequest.revocations:type_name -> gulmora.control.v1.Access
-	1,  // 25: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
-	4,  // 26: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
-	6,  // 27: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
-	8,  // 28: gulmora.control.v1.NodeService.ReportRevocations:input_type -> gulmora.control.v1.ReportRevocationsRequest
-	2,  // 29: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
-	5,  // 30: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
-	7,  // 31: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
-	9,  // 32: gulmora.control.v1.NodeService.ReportRevocations:output_type -> gulmora.control.v1.ReportRevocationsResponse
-	29, // [29:33] is the sub-list for method output_type
-	25, // [25:29] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 11: gulmora.control.v1.RenewRequest.seal:type_name -> gulmora.control.v1.SealReport
+	21, // 12: gulmora.control.v1.RenewRequest.block_votes:type_name -> gulmora.control.v1.HolderBlock
+	22, // 13: gulmora.control.v1.RenewResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	3,  // 14: gulmora.control.v1.RenewResponse.grant:type_name -> gulmora.control.v1.Grant
+	15, // 15: gulmora.control.v1.RenewResponse.processing_time:type_name -> google.protobuf.Duration
+	15, // 16: gulmora.control.v1.RenewResponse.longest_round_trip:type_name -> google.protobuf.Duration
+	23, // 17: gulmora.control.v1.RenewResponse.recovery_requester:type_name -> gulmora.control.v1.Credential
+	21, // 18: gulmora.control.v1.RenewResponse.block_requests:type_name -> gulmora.control.v1.HolderBlock
+	15, // 19: gulmora.control.v1.Grant.expiry:type_name -> google.protobuf.Duration
+	15, // 20: gulmora.control.v1.Grant.previous_expiry:type_name -> google.protobuf.Duration
+	15, // 21: gulmora.control.v1.Grant.not_before:type_name -> google.protobuf.Duration
+	15, // 22: gulmora.control.v1.Grant.pause_timeout:type_name -> google.protobuf.Duration
+	24, // 23: gulmora.control.v1.WatchRequest.binary:type_name -> gulmora.control.v1.Binary
+	11, // 24: gulmora.control.v1.WatchRequest.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	22, // 25: gulmora.control.v1.WatchResponse.desired_state:type_name -> gulmora.control.v1.DesiredState
+	25, // 26: gulmora.control.v1.RegisterRequest.member:type_name -> gulmora.control.v1.Member
+	19, // 27: gulmora.control.v1.ReportRevocationsRequest.revocations:type_name -> gulmora.control.v1.Access
+	1,  // 28: gulmora.control.v1.NodeService.Renew:input_type -> gulmora.control.v1.RenewRequest
+	4,  // 29: gulmora.control.v1.NodeService.Watch:input_type -> gulmora.control.v1.WatchRequest
+	6,  // 30: gulmora.control.v1.NodeService.Register:input_type -> gulmora.control.v1.RegisterRequest
+	8,  // 31: gulmora.control.v1.NodeService.ReportRevocations:input_type -> gulmora.control.v1.ReportRevocationsRequest
+	2,  // 32: gulmora.control.v1.NodeService.Renew:output_type -> gulmora.control.v1.RenewResponse
+	5,  // 33: gulmora.control.v1.NodeService.Watch:output_type -> gulmora.control.v1.WatchResponse
+	7,  // 34: gulmora.control.v1.NodeService.Register:output_type -> gulmora.control.v1.RegisterResponse
+	9,  // 35: gulmora.control.v1.NodeService.ReportRevocations:output_type -> gulmora.control.v1.ReportRevocationsResponse
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_node_service_proto_init() }
@@ -1168,6 +1224,7 @@ func file_gulmora_control_v1_node_service_proto_init() {
 	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_epoch_record_proto_init()
+	file_gulmora_control_v1_fencing_proto_init()
 	file_gulmora_control_v1_history_proto_init()
 	file_gulmora_control_v1_report_proto_init()
 	type x struct{}
