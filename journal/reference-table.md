@@ -28,8 +28,8 @@ two witnesses of each kind. One predicate, `controlapi.JudgeLoad`, tells an engi
 - **The role is a field of the registry**, like `joining`, not an assignment. Assignments end with each rollout, and the gate's total already comes from the registry.
   A router of cluster version 5 still counts a reference as verified, so the state machine subtracts it.
 - **Reports omit a fingerprint that the table has** with two witnesses. Otherwise each worker would repeat up to 700 bytes for each of its loads.
-- **Only a reference swaps from random weights.** That amplifies stale state that no tensor holds and that a small release hardly changes. Dropping the check altogether was a mistake
-  ([B461](bugs/B461-small-release-hides-stale-state.md)). Without a reference, such state still passes while it moves the logprobs by under 0.01, and is caught by the first release at which it does not.
+- **A scope swaps from random weights once.** That amplifies stale state that no tensor holds and that a small release hardly changes. Dropping the check altogether was a mistake
+  ([B461](bugs/B461-small-release-hides-stale-state.md)). Until that swap has passed, logprobs must be exactly equal.
 - **Old verdicts are not converted into fingerprints**, because they hold only parameter digests, and vLLM's digest has changed. Mismatches become bans. Workers of cluster version 5 keep reading the verdicts.
 
 **Prove, then move.** `planner.ComputePlan` now has two phases. The first holds the confirmation, the retries and the sites' trials, and either ends the plan or lets the queueing model move clients.

@@ -36,7 +36,8 @@ const (
 func JudgeLoad[Name ~string](
 	desired *controlv1.DesiredState, worker Name, load *controlv1.EngineLoad, ownLoads []*controlv1.EngineLoad, isServing bool,
 ) (_ Judgment, reason string) {
-	version := FindVersionRecord(FindScopeRecord(desired, load.GetScope()), load.GetDigest())
+	record := FindScopeRecord(desired, load.GetScope())
+	version := FindVersionRecord(record, load.GetDigest())
 	isAccepted := FindConsensus(version, load.GetFingerprint()) != nil
 	switch refusal := GetSwapRefusal(desired, load.GetScope(), load.GetDigest()); {
 	case !isAccepted && version.GetIsAgreed() && len(version.GetAccepted()) > 0:
@@ -48,13 +49,23 @@ func JudgeLoad[Name ~string](
 		return JudgmentRestart, "a fresh start must confirm the version"
 	case !isServing && !version.GetIsAgreed() && isDoubtfulStart(version, load, ownLoads):
 		return JudgmentRestart, "the start differs from an earlier load of the same files, so a second start decides"
-	case isServing || load.GetKind() == controlv1.LoadKind_LOAD_KIND_START || isAccepted:
+	case isServing || load.GetKind() == controlv1.LoadKind_LOAD_KIND_START || isAccepted && !NeedsRandomSwap(record, version, load):
 		return JudgmentServe, ""
 	case refusal != "":
 		return JudgmentRestart, refusal
 	default:
 		return JudgmentWait, ""
 	}
+}
+
+// NeedsRandomSwap reports whether load equals version only within the tolerance of logprobs, in a scope in which no swap from random
+// weights has passed. After a small release, stale state moves the logprobs no more than rounding does.
+func NeedsRandomSwap(record *controlv1.ScopeRecord, version *controlv1.VersionRecord, load *controlv1.EngineLoad) bool {
+	if record.GetHasPassedRandomSwap() {
+		return false
+	}
+	consensus := FindConsensus(version, load.GetFingerprint())
+	return consensus != nil && !slices.Equal(consensus.GetFingerprint().GetLogprobs(), load.GetFingerprint().GetLogprobs())
 }
 
 // isDoubtfulStart reports whether load is the worker's first start of its version, and differs
@@ -150,8 +161,9 @@ func HasConfirmedSwap(version *controlv1.VersionRecord) bool {
 // EncodeLoadReport returns load as an element of WorkerReport.loads. It omits a fingerprint that tells
 // the leader nothing new, because the reports of a whole site share each lease renewal.
 func EncodeLoadReport(desired *controlv1.DesiredState, load *controlv1.EngineLoad) *controlv1.EngineLoad {
-	version := FindVersionRecord(FindScopeRecord(desired, load.GetScope()), load.GetDigest())
-	if !version.GetIsAgreed() || CountWitnesses(FindConsensus(version, load.GetFingerprint()), load.GetKind()) < MaxWitnessCount {
+	record := FindScopeRecord(desired, load.GetScope())
+	version := FindVersionRecord(record, load.GetDigest())
+	if !version.GetIsAgreed() || NeedsRandomSwap(record, version, load) || CountWitnesses(FindConsensus(version, load.GetFingerprint()), load.GetKind()) < MaxWitnessCount {
 		return load
 	}
 	reported := proto.CloneOf(load)

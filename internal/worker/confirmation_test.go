@@ -274,7 +274,32 @@ func TestOnlyAnUnqualifiedScopesReferenceSwapsFromRandomWeights(t *testing.T) {
 				require.InDelta(t, loadDelay+test.expectedSwapDelay+referenceLoadDelay, time.Since(startTime), float64(time.Second))
 				load := f.listLoads(current, controlv1.LoadKind_LOAD_KIND_REFERENCE)[0]
 				require.NotNil(t, controlapi.FindConsensus(record.GetVersions()[0], load.GetFingerprint()))
-				require.Regexp(t, test.expectedDifference, load.GetSwapDifference())
+				require.Regexp(t, test.expectedDifference, load.GetRandomSwap().GetDifference())
+			})
+		})
+	}
+}
+
+func TestOrderedStartFirstSwapsFromRandomWeights(t *testing.T) {
+	for isStale, expectedDifference := range map[bool]string{false: `^$`, true: `^its logprobs`} {
+		t.Run(expectedDifference, func(t *testing.T) {
+			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
+				f.startSwappableVersion()
+				var v2 *controlv1.Version
+				if isStale {
+					v2 = f.pushStaleSwap(enginetest.Files{})
+				} else {
+					v2 = f.pushVersion("v2")
+				}
+				load := f.swapUnconfirmed(v2)
+				record := f.confirmVersion(v2)
+				record.Accepted, record.FreshStarts = nil, []*controlv1.FreshStart{{Worker: workerName, LoadId: load.GetId(), NeedsRandomSwap: true}}
+				f.requireLoadTime(v2, 2*loadDelay+swapDelay)
+				require.False(t, f.isSwapped(v2))
+				randomSwap := f.getLoad(v2).GetRandomSwap()
+				require.NotNil(t, randomSwap)
+				require.Empty(t, randomSwap.GetError())
+				require.Regexp(t, expectedDifference, randomSwap.GetDifference())
 			})
 		})
 	}

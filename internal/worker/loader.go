@@ -41,6 +41,9 @@ func (l *loader) runOperation(ctx context.Context, action lifecycle.Action, proc
 	case lifecycle.ActionLoadReference:
 		return l.loadReference(ctx, process, weights, prepared)
 	default:
+		if l.isRandomSwapOrdered(weights) {
+			return l.startAfterRandomSwap(ctx, process, weights, prepared)
+		}
 		return l.startEngine(ctx, process, weights)
 	}
 }

@@ -204,7 +204,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B451](B451-one-worker-confirms-without-end.md) | One worker repeats the confirmation of a stale swap without end | fixed |
 | [B452](B452-stale-swap-fails-a-good-release.md) | A stale swap that fails a release check blocks a good release | partly fixed |
 | [B460](B460-upgrade-lifts-a-swap-ban.md) | An upgrade from 4536d6f7 lifts vLLM's bans of swaps | fixed |
-| [B461](B461-small-release-hides-stale-state.md) | Without a reference engine, a small release hides stale state that is in no tensor of the model | open |
+| [B461](B461-small-release-hides-stale-state.md) | Without a reference engine, a small release hides stale state that is in no tensor of the model | fixed |
 
 ## Requests
 

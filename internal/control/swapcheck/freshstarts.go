@@ -40,6 +40,8 @@ func (j *Job) GetConfirmation(desired *controlv1.DesiredState, scope *controlv1.
 	record := controlapi.FindScopeRecord(desired, scope)
 	version := controlapi.FindVersionRecord(record, digest)
 	switch {
+	case slices.ContainsFunc(version.GetFreshStarts(), (*controlv1.FreshStart).GetNeedsRandomSwap):
+		return ConfirmationByStart
 	case controlapi.HasConfirmedSwap(version):
 		return ConfirmationComplete
 	case len(version.GetFreshStarts()) > 0:
@@ -72,17 +74,18 @@ func (j *Job) countReferences(record *controlv1.ScopeRecord, digest []byte) (loa
 	return loadingCount, loadedCount
 }
 
-// selectFreshStarts returns the fresh starts of version, which is the row that votes have yielded.
-func (j *Job) selectFreshStarts(votes *tally, version *controlv1.VersionRecord) (starts []*controlv1.FreshStart) {
+// selectFreshStarts returns the fresh starts of version, which is the row of record that votes have yielded.
+func (j *Job) selectFreshStarts(votes *tally, record *controlv1.ScopeRecord, version *controlv1.VersionRecord) (starts []*controlv1.FreshStart) {
 	// One fresh start that contradicts references and swaps may be the only correct load.
 	isChallenged := !votes.hasAcceptedVote(kindStart) && len(votes.listDissents(kindStart)) > 0
-	if version.GetIsAgreed() && !isChallenged {
-		return nil
-	}
+	inexact := selectLoads(selectKind(votes.versionLoads, kindSwap), func(load workerLoad) bool {
+		return record.GetBanReason() == "" && controlapi.NeedsRandomSwap(record, version, load.EngineLoad)
+	})
 	var running []workerLoad
 	for _, start := range votes.row.GetFreshStarts() {
-		if load, isRunning := votes.findRunningStart(start); isRunning {
-			running = append(running, load)
+		isNeeded := !version.GetIsAgreed() || isChallenged || len(inexact) > 0 && start.GetNeedsRandomSwap()
+		if load, isRunning := votes.findRunningStart(start); isRunning && isNeeded {
+			running, starts = append(running, load), append(starts, start)
 		}
 	}
 	if waiting := selectLoads(votes.listDissents(kindSwap), workerLoad.isWaiting); len(waiting) > 0 && !version.GetIsAgreed() {
@@ -90,11 +93,14 @@ func (j *Job) selectFreshStarts(votes *tally, version *controlv1.VersionRecord) 
 		if loadingCount, _ := j.countReferences(votes.stored, votes.digest); loadingCount == 0 {
 			running = addConfirmers(running, waiting)
 		}
-	} else if len(running) == 0 {
+	} else if waiting = selectLoads(inexact, workerLoad.isWaiting); len(waiting) > 0 {
+		running = addConfirmers(running, waiting)
+	} else if len(running) == 0 && (!version.GetIsAgreed() || isChallenged) {
 		running = votes.selectArbiter(version.GetIsAgreed())
 	}
-	for _, load := range running {
-		starts = append(starts, &controlv1.FreshStart{Worker: load.worker.getName(), LoadId: load.GetId()})
+	for _, load := range running[len(starts):] {
+		needsRandomSwap := load.isWaiting() && !record.GetHasPassedRandomSwap() && (len(inexact) > 0 || votes.hasInexactLoad())
+		starts = append(starts, &controlv1.FreshStart{Worker: load.worker.getName(), LoadId: load.GetId(), NeedsRandomSwap: needsRandomSwap})
 	}
 	return starts
 }

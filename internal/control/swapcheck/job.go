@@ -97,14 +97,15 @@ func (j *Job) ComputeUpdate(fleet Fleet, now clock.Instant) *controlv1.UpdateRef
 // computeRecord returns the next record of scope.
 func (j *Job) computeRecord(scope *scopeView) *controlv1.ScopeRecord {
 	record := &controlv1.ScopeRecord{
-		Scope: scope.scope, BanReason: cmp.Or(scope.stored.GetBanReason(), scope.findStoredBan(), scope.findReferenceBan()), SwapDuration: scope.stored.GetSwapDuration(),
+		Scope: scope.scope, BanReason: cmp.Or(scope.stored.GetBanReason(), scope.findStoredBan(), scope.findRandomSwapBan()), SwapDuration: scope.stored.GetSwapDuration(),
 		HasQualifiedReference: scope.stored.GetHasQualifiedReference() || scope.hasQualifyingLoad(), ReferenceFailures: scope.listReferenceFailures(),
+		HasPassedRandomSwap: scope.hasPassedRandomSwap(),
 	}
 	for _, digest := range listVersionDigests(scope.fleet.Desired) {
 		votes := scope.countVotes(digest, record.GetHasQualifiedReference())
 		version := votes.newVersionRecord()
 		record.BanReason = cmp.Or(record.GetBanReason(), votes.findScopeBan())
-		version.FreshStarts = j.selectFreshStarts(votes, version)
+		version.FreshStarts = j.selectFreshStarts(votes, record, version)
 		if !proto.Equal(version, &controlv1.VersionRecord{Digest: digest}) {
 			record.Versions = append(record.Versions, version)
 		}

@@ -38,17 +38,6 @@ func (s *scopeView) isQualifyingLoad(load workerLoad) bool {
 	return load.GetKind() == kindReference && controlapi.CountWitnesses(consensus, kindStart) > 0
 }
 
-// findReferenceBan returns a reason if a reference's swap from random weights has differed from its ordinary load, or "".
-// That load must equal a fresh start, so that a machine that computes wrongly bans nothing.
-func (s *scopeView) findReferenceBan() string {
-	for _, load := range s.loads {
-		if load.GetSwapDifference() != "" && s.isQualifyingLoad(load) {
-			return fmt.Sprintf("a swap from random weights on %s differed from an ordinary load in %.300s", load.worker.getName(), load.GetSwapDifference())
-		}
-	}
-	return ""
-}
-
 func (s *scopeView) listReferenceFailures() []*controlv1.ReferenceFailure {
 	failures := slices.Clone(s.stored.GetReferenceFailures())
 	for _, load := range s.loads {

@@ -28,6 +28,8 @@ const (
 	correctResult, failedResult, hungResult = "correct", "failed", "hung"
 	// swapDifferenceSuffix follows the result of a reference's load that differs from its swap from random weights.
 	swapDifferenceSuffix = " after a stale swap"
+	// swapErrorSuffix follows the result of a start whose swap from random weights fails.
+	swapErrorSuffix = " after a failed swap"
 
 	kindStart     = controlv1.LoadKind_LOAD_KIND_START
 	kindReference = controlv1.LoadKind_LOAD_KIND_REFERENCE
@@ -50,7 +52,8 @@ type loadEvent struct {
 	kind        controlv1.LoadKind
 	version     string
 	// loadIndex counts the worker's earlier loads of this kind and version.
-	loadIndex int
+	loadIndex     int
+	hasRandomSwap bool
 }
 
 // simulation runs the job against the workers' own state machines in virtual time. Only engines and messages are models.
@@ -63,10 +66,12 @@ type simulation struct {
 	// getResult returns the content of a load's fingerprint, failedResult, hungResult, or "" for correctResult.
 	getResult func(loadEvent) string
 	// random, unless nil, delays the desired states and the reports.
-	random      *rand.Rand
-	streamCount float64
-	updateCount int
-	loads       []loadEvent
+	random *rand.Rand
+	// getLogprobError, unless nil, returns a difference from the correct logprob that is within the tolerance.
+	getLogprobError func(loadEvent) float32
+	streamCount     float64
+	updateCount     int
+	loads           []loadEvent
 	// independentResults has the version's name and the result of each start or reference load so far.
 	independentResults map[[2]string]bool
 }
@@ -270,11 +275,17 @@ func (w *simulatedWorker) newReport(goal lifecycle.Goal) *controlv1.WorkerReport
 func (s *simulation) performEffect(worker *simulatedWorker, effect lifecycle.Effect, version string, now time.Time) {
 	switch effect.Action {
 	case lifecycle.ActionStart:
-		worker.operations[effect.Engine] = s.beginLoad(loadEvent{workerIndex: worker.index, kind: kindStart, version: version}, startTime)
+		event, duration := loadEvent{workerIndex: worker.index, kind: kindStart, version: version}, startTime
+		for _, start := range controlapi.FindVersionRecord(controlapi.FindScopeRecord(worker.desired, scope), effect.Version[:]).GetFreshStarts() {
+			if start.GetWorker() == worker.name && start.GetNeedsRandomSwap() {
+				event.hasRandomSwap, duration = true, 2*startTime+swapTime
+			}
+		}
+		worker.operations[effect.Engine] = s.beginLoad(event, duration)
 	case lifecycle.ActionSwap:
 		worker.operations[effect.Engine] = s.beginLoad(loadEvent{workerIndex: worker.index, kind: kindSwap, version: version}, swapTime)
 	case lifecycle.ActionLoadReference:
-		worker.operations[effect.Engine] = s.beginLoad(loadEvent{workerIndex: worker.index, kind: kindReference, version: version}, referenceLoadTime)
+		worker.operations[effect.Engine] = s.beginLoad(loadEvent{workerIndex: worker.index, kind: kindReference, version: version, hasRandomSwap: true}, referenceLoadTime)
 	case lifecycle.ActionStartReference:
 		worker.operations[effect.Engine] = operation{s.elapsed + startTime, lifecycle.Result{Scope: scope}}
 	case lifecycle.ActionOffer:
@@ -308,7 +319,11 @@ func (s *simulation) beginLoad(event loadEvent, duration time.Duration) operatio
 		return operation{s.elapsed + 10*startTime, lifecycle.Result{Err: errors.New("the load has timed out")}}
 	}
 	result, hasSwapDifference := strings.CutSuffix(result, swapDifferenceSuffix)
-	swapDifference := map[bool]string{true: "its logprobs"}[hasSwapDifference]
+	result, hasSwapError := strings.CutSuffix(result, swapErrorSuffix)
+	var randomSwap *controlv1.RandomSwap
+	if event.hasRandomSwap {
+		randomSwap = &controlv1.RandomSwap{Difference: map[bool]string{true: "its logprobs"}[hasSwapDifference], Error: map[bool]string{true: "a crash"}[hasSwapError]}
+	}
 	parameterDigest := []byte(event.version)
 	if strings.HasPrefix(result, "corrupt") {
 		parameterDigest = []byte(result)
@@ -317,7 +332,10 @@ func (s *simulation) beginLoad(event loadEvent, duration time.Duration) operatio
 		s.independentResults[[2]string{event.version, result}] = true
 	}
 	fingerprint := &controlv1.Fingerprint{ParameterDigest: parameterDigest, DerivedDigest: []byte(result), Logprobs: []float32{-1}}
-	return operation{s.elapsed + duration, lifecycle.Result{Scope: scope, Fingerprint: fingerprint, SwapDifference: swapDifference, Duration: duration}}
+	if s.getLogprobError != nil {
+		fingerprint.Logprobs[0] += s.getLogprobError(event)
+	}
+	return operation{s.elapsed + duration, lifecycle.Result{Scope: scope, Fingerprint: fingerprint, RandomSwap: randomSwap, Duration: duration}}
 }
 
 // getServedResult returns "" unless worker accepts streams of the version with name.

@@ -79,9 +79,12 @@ func (s *scopeView) countVotes(digest []byte, hasQualifiedReference bool) *tally
 		}
 		t.candidates = append(t.candidates, stored)
 	}
-	for _, load := range t.versionLoads {
-		if load.GetFingerprint() != nil && (load.GetKind() != kindReference || hasQualifiedReference) {
-			t.addVote(load)
+	// Swaps vote last, so that the fingerprint of an accepted candidate is that of an independent load.
+	for _, isSwap := range []bool{false, true} {
+		for _, load := range t.versionLoads {
+			if (load.GetKind() == kindSwap) == isSwap && load.GetFingerprint() != nil && (load.GetKind() != kindReference || hasQualifiedReference) {
+				t.addVote(load)
+			}
 		}
 	}
 	for _, found := range t.candidates {

@@ -93,10 +93,10 @@ type EngineLoad struct {
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// The time of a swap, with its fingerprint and probe.
 	Duration *durationpb.Duration `protobuf:"bytes,7,opt,name=duration,proto3" json:"duration,omitempty"`
-	// Only in a reference's first load: what its swap from random weights to this version has differed from `fingerprint` in, or empty.
-	SwapDifference string `protobuf:"bytes,8,opt,name=swap_difference,json=swapDifference,proto3" json:"swap_difference,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a reference's first load, and in a start with FreshStart.needs_random_swap.
+	RandomSwap    *RandomSwap `protobuf:"bytes,8,opt,name=random_swap,json=randomSwap,proto3" json:"random_swap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EngineLoad) Reset() {
@@ -178,9 +178,64 @@ func (x *EngineLoad) GetDuration() *durationpb.Duration {
 	return nil
 }
 
-func (x *EngineLoad) GetSwapDifference() string {
+func (x *EngineLoad) GetRandomSwap() *RandomSwap {
 	if x != nil {
-		return x.SwapDifference
+		return x.RandomSwap
+	}
+	return nil
+}
+
+// RandomSwap is the result of a swap from random weights, in which any stale state is far from its correct value.
+type RandomSwap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the swap has differed from the EngineLoad's fingerprint in, or empty.
+	Difference string `protobuf:"bytes,1,opt,name=difference,proto3" json:"difference,omitempty"`
+	// Why the swap has no result.
+	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RandomSwap) Reset() {
+	*x = RandomSwap{}
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RandomSwap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RandomSwap) ProtoMessage() {}
+
+func (x *RandomSwap) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RandomSwap.ProtoReflect.Descriptor instead.
+func (*RandomSwap) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RandomSwap) GetDifference() string {
+	if x != nil {
+		return x.Difference
+	}
+	return ""
+}
+
+func (x *RandomSwap) GetError() string {
+	if x != nil {
+		return x.Error
 	}
 	return ""
 }
@@ -198,7 +253,7 @@ type ReferenceReport struct {
 
 func (x *ReferenceReport) Reset() {
 	*x = ReferenceReport{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +265,7 @@ func (x *ReferenceReport) String() string {
 func (*ReferenceReport) ProtoMessage() {}
 
 func (x *ReferenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[1]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +278,7 @@ func (x *ReferenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceReport.ProtoReflect.Descriptor instead.
 func (*ReferenceReport) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{1}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReferenceReport) GetScope() *SwapScope {
@@ -254,13 +309,15 @@ type ScopeRecord struct {
 	HasQualifiedReference bool `protobuf:"varint,5,opt,name=has_qualified_reference,json=hasQualifiedReference,proto3" json:"has_qualified_reference,omitempty"`
 	// The latest workers whose reference engine has failed or was outvoted. They are not selected again.
 	ReferenceFailures []*ReferenceFailure `protobuf:"bytes,6,rep,name=reference_failures,json=referenceFailures,proto3" json:"reference_failures,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A RandomSwap has equaled an independent load. Until then, a swapped engine serves only with exactly the accepted logprobs.
+	HasPassedRandomSwap bool `protobuf:"varint,7,opt,name=has_passed_random_swap,json=hasPassedRandomSwap,proto3" json:"has_passed_random_swap,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScopeRecord) Reset() {
 	*x = ScopeRecord{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +329,7 @@ func (x *ScopeRecord) String() string {
 func (*ScopeRecord) ProtoMessage() {}
 
 func (x *ScopeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[2]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +342,7 @@ func (x *ScopeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeRecord.ProtoReflect.Descriptor instead.
 func (*ScopeRecord) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{2}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScopeRecord) GetScope() *SwapScope {
@@ -330,6 +387,13 @@ func (x *ScopeRecord) GetReferenceFailures() []*ReferenceFailure {
 	return nil
 }
 
+func (x *ScopeRecord) GetHasPassedRandomSwap() bool {
+	if x != nil {
+		return x.HasPassedRandomSwap
+	}
+	return false
+}
+
 type ReferenceFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -340,7 +404,7 @@ type ReferenceFailure struct {
 
 func (x *ReferenceFailure) Reset() {
 	*x = ReferenceFailure{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +416,7 @@ func (x *ReferenceFailure) String() string {
 func (*ReferenceFailure) ProtoMessage() {}
 
 func (x *ReferenceFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[3]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +429,7 @@ func (x *ReferenceFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceFailure.ProtoReflect.Descriptor instead.
 func (*ReferenceFailure) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{3}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReferenceFailure) GetWorker() string {
@@ -400,7 +464,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +476,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[4]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +489,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{4}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionRecord) GetDigest() []byte {
@@ -465,8 +529,9 @@ func (x *VersionRecord) GetFreshStarts() []*FreshStart {
 
 // Consensus is a fingerprint, and the first machines that have computed it.
 type Consensus struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint *Fingerprint           `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of an independent load.
+	Fingerprint *Fingerprint `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// At most two of each kind. At least one is not a swap.
 	Witnesses     []*Witness `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -475,7 +540,7 @@ type Consensus struct {
 
 func (x *Consensus) Reset() {
 	*x = Consensus{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +552,7 @@ func (x *Consensus) String() string {
 func (*Consensus) ProtoMessage() {}
 
 func (x *Consensus) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[5]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +565,7 @@ func (x *Consensus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consensus.ProtoReflect.Descriptor instead.
 func (*Consensus) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{5}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Consensus) GetFingerprint() *Fingerprint {
@@ -527,7 +592,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +604,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +617,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Witness) GetWorker() string {
@@ -571,16 +636,18 @@ func (x *Witness) GetKind() LoadKind {
 
 // FreshStart tells a worker to drain and restart the engine of one EngineLoad.
 type FreshStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	LoadId        uint64                 `protobuf:"varint,2,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	LoadId uint64                 `protobuf:"varint,2,opt,name=load_id,json=loadId,proto3" json:"load_id,omitempty"`
+	// The worker first starts an engine with random weights, and swaps it to the version.
+	NeedsRandomSwap bool `protobuf:"varint,3,opt,name=needs_random_swap,json=needsRandomSwap,proto3" json:"needs_random_swap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FreshStart) Reset() {
 	*x = FreshStart{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +659,7 @@ func (x *FreshStart) String() string {
 func (*FreshStart) ProtoMessage() {}
 
 func (x *FreshStart) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +672,7 @@ func (x *FreshStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshStart.ProtoReflect.Descriptor instead.
 func (*FreshStart) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FreshStart) GetWorker() string {
@@ -622,6 +689,13 @@ func (x *FreshStart) GetLoadId() uint64 {
 	return 0
 }
 
+func (x *FreshStart) GetNeedsRandomSwap() bool {
+	if x != nil {
+		return x.NeedsRandomSwap
+	}
+	return false
+}
+
 // SwapBan is a ScopeRecord.ban_reason that a worker has stored.
 type SwapBan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -633,7 +707,7 @@ type SwapBan struct {
 
 func (x *SwapBan) Reset() {
 	*x = SwapBan{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +719,7 @@ func (x *SwapBan) String() string {
 func (*SwapBan) ProtoMessage() {}
 
 func (x *SwapBan) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +732,7 @@ func (x *SwapBan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwapBan.ProtoReflect.Descriptor instead.
 func (*SwapBan) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwapBan) GetScope() *SwapScope {
@@ -688,7 +762,7 @@ type UpdateReferences struct {
 
 func (x *UpdateReferences) Reset() {
 	*x = UpdateReferences{}
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +774,7 @@ func (x *UpdateReferences) String() string {
 func (*UpdateReferences) ProtoMessage() {}
 
 func (x *UpdateReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_reference_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_reference_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +787,7 @@ func (x *UpdateReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateReferences.ProtoReflect.Descriptor instead.
 func (*UpdateReferences) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_reference_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateReferences) GetRecords() []*ScopeRecord {
@@ -734,7 +808,7 @@ var File_gulmora_control_v1_reference_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_reference_proto_rawDesc = "" +
 	"\n" +
-	"\"gulmora/control/v1/reference.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xd4\x02\n" +
+	"\"gulmora/control/v1/reference.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a$gulmora/control/v1/fingerprint.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xec\x02\n" +
 	"\n" +
 	"EngineLoad\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -743,11 +817,18 @@ const file_gulmora_control_v1_reference_proto_rawDesc = "" +
 	"\x04kind\x18\x04 \x01(\x0e2\x1c.gulmora.control.v1.LoadKindR\x04kind\x12A\n" +
 	"\vfingerprint\x18\x05 \x01(\v2\x1f.gulmora.control.v1.FingerprintR\vfingerprint\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x125\n" +
-	"\bduration\x18\a \x01(\v2\x19.google.protobuf.DurationR\bduration\x12'\n" +
-	"\x0fswap_difference\x18\b \x01(\tR\x0eswapDifference\"\\\n" +
+	"\bduration\x18\a \x01(\v2\x19.google.protobuf.DurationR\bduration\x12?\n" +
+	"\vrandom_swap\x18\b \x01(\v2\x1e.gulmora.control.v1.RandomSwapR\n" +
+	"randomSwap\"B\n" +
+	"\n" +
+	"RandomSwap\x12\x1e\n" +
+	"\n" +
+	"difference\x18\x01 \x01(\tR\n" +
+	"difference\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\\\n" +
 	"\x0fReferenceReport\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xed\x02\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xa2\x03\n" +
 	"\vScopeRecord\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x1d\n" +
 	"\n" +
@@ -755,7 +836,8 @@ const file_gulmora_control_v1_reference_proto_rawDesc = "" +
 	"\bversions\x18\x03 \x03(\v2!.gulmora.control.v1.VersionRecordR\bversions\x12>\n" +
 	"\rswap_duration\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fswapDuration\x126\n" +
 	"\x17has_qualified_reference\x18\x05 \x01(\bR\x15hasQualifiedReference\x12S\n" +
-	"\x12reference_failures\x18\x06 \x03(\v2$.gulmora.control.v1.ReferenceFailureR\x11referenceFailures\"B\n" +
+	"\x12reference_failures\x18\x06 \x03(\v2$.gulmora.control.v1.ReferenceFailureR\x11referenceFailures\x123\n" +
+	"\x16has_passed_random_swap\x18\a \x01(\bR\x13hasPassedRandomSwap\"B\n" +
 	"\x10ReferenceFailure\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe1\x01\n" +
@@ -771,11 +853,12 @@ const file_gulmora_control_v1_reference_proto_rawDesc = "" +
 	"\twitnesses\x18\x02 \x03(\v2\x1b.gulmora.control.v1.WitnessR\twitnesses\"S\n" +
 	"\aWitness\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x120\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x1c.gulmora.control.v1.LoadKindR\x04kind\"=\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1c.gulmora.control.v1.LoadKindR\x04kind\"i\n" +
 	"\n" +
 	"FreshStart\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x17\n" +
-	"\aload_id\x18\x02 \x01(\x04R\x06loadId\"V\n" +
+	"\aload_id\x18\x02 \x01(\x04R\x06loadId\x12*\n" +
+	"\x11needs_random_swap\x18\x03 \x01(\bR\x0fneedsRandomSwap\"V\n" +
 	"\aSwapBan\x123\n" +
 	"\x05scope\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapScopeR\x05scope\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xce\x01\n" +
@@ -805,47 +888,49 @@ func file_gulmora_control_v1_reference_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_reference_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_reference_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_gulmora_control_v1_reference_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_gulmora_control_v1_reference_proto_goTypes = []any{
 	(LoadKind)(0),               // 0: gulmora.control.v1.LoadKind
 	(*EngineLoad)(nil),          // 1: gulmora.control.v1.EngineLoad
-	(*ReferenceReport)(nil),     // 2: gulmora.control.v1.ReferenceReport
-	(*ScopeRecord)(nil),         // 3: gulmora.control.v1.ScopeRecord
-	(*ReferenceFailure)(nil),    // 4: gulmora.control.v1.ReferenceFailure
-	(*VersionRecord)(nil),       // 5: gulmora.control.v1.VersionRecord
-	(*Consensus)(nil),           // 6: gulmora.control.v1.Consensus
-	(*Witness)(nil),             // 7: gulmora.control.v1.Witness
-	(*FreshStart)(nil),          // 8: gulmora.control.v1.FreshStart
-	(*SwapBan)(nil),             // 9: gulmora.control.v1.SwapBan
-	(*UpdateReferences)(nil),    // 10: gulmora.control.v1.UpdateReferences
-	nil,                         // 11: gulmora.control.v1.UpdateReferences.RolesEntry
-	(*SwapScope)(nil),           // 12: gulmora.control.v1.SwapScope
-	(*Fingerprint)(nil),         // 13: gulmora.control.v1.Fingerprint
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(*RandomSwap)(nil),          // 2: gulmora.control.v1.RandomSwap
+	(*ReferenceReport)(nil),     // 3: gulmora.control.v1.ReferenceReport
+	(*ScopeRecord)(nil),         // 4: gulmora.control.v1.ScopeRecord
+	(*ReferenceFailure)(nil),    // 5: gulmora.control.v1.ReferenceFailure
+	(*VersionRecord)(nil),       // 6: gulmora.control.v1.VersionRecord
+	(*Consensus)(nil),           // 7: gulmora.control.v1.Consensus
+	(*Witness)(nil),             // 8: gulmora.control.v1.Witness
+	(*FreshStart)(nil),          // 9: gulmora.control.v1.FreshStart
+	(*SwapBan)(nil),             // 10: gulmora.control.v1.SwapBan
+	(*UpdateReferences)(nil),    // 11: gulmora.control.v1.UpdateReferences
+	nil,                         // 12: gulmora.control.v1.UpdateReferences.RolesEntry
+	(*SwapScope)(nil),           // 13: gulmora.control.v1.SwapScope
+	(*Fingerprint)(nil),         // 14: gulmora.control.v1.Fingerprint
+	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
 }
 var file_gulmora_control_v1_reference_proto_depIdxs = []int32{
-	12, // 0: gulmora.control.v1.EngineLoad.scope:type_name -> gulmora.control.v1.SwapScope
+	13, // 0: gulmora.control.v1.EngineLoad.scope:type_name -> gulmora.control.v1.SwapScope
 	0,  // 1: gulmora.control.v1.EngineLoad.kind:type_name -> gulmora.control.v1.LoadKind
-	13, // 2: gulmora.control.v1.EngineLoad.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	14, // 3: gulmora.control.v1.EngineLoad.duration:type_name -> google.protobuf.Duration
-	12, // 4: gulmora.control.v1.ReferenceReport.scope:type_name -> gulmora.control.v1.SwapScope
-	12, // 5: gulmora.control.v1.ScopeRecord.scope:type_name -> gulmora.control.v1.SwapScope
-	5,  // 6: gulmora.control.v1.ScopeRecord.versions:type_name -> gulmora.control.v1.VersionRecord
-	14, // 7: gulmora.control.v1.ScopeRecord.swap_duration:type_name -> google.protobuf.Duration
-	4,  // 8: gulmora.control.v1.ScopeRecord.reference_failures:type_name -> gulmora.control.v1.ReferenceFailure
-	6,  // 9: gulmora.control.v1.VersionRecord.accepted:type_name -> gulmora.control.v1.Consensus
-	8,  // 10: gulmora.control.v1.VersionRecord.fresh_starts:type_name -> gulmora.control.v1.FreshStart
-	13, // 11: gulmora.control.v1.Consensus.fingerprint:type_name -> gulmora.control.v1.Fingerprint
-	7,  // 12: gulmora.control.v1.Consensus.witnesses:type_name -> gulmora.control.v1.Witness
-	0,  // 13: gulmora.control.v1.Witness.kind:type_name -> gulmora.control.v1.LoadKind
-	12, // 14: gulmora.control.v1.SwapBan.scope:type_name -> gulmora.control.v1.SwapScope
-	3,  // 15: gulmora.control.v1.UpdateReferences.records:type_name -> gulmora.control.v1.ScopeRecord
-	11, // 16: gulmora.control.v1.UpdateReferences.roles:type_name -> gulmora.control.v1.UpdateReferences.RolesEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 2: gulmora.control.v1.EngineLoad.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	15, // 3: gulmora.control.v1.EngineLoad.duration:type_name -> google.protobuf.Duration
+	2,  // 4: gulmora.control.v1.EngineLoad.random_swap:type_name -> gulmora.control.v1.RandomSwap
+	13, // 5: gulmora.control.v1.ReferenceReport.scope:type_name -> gulmora.control.v1.SwapScope
+	13, // 6: gulmora.control.v1.ScopeRecord.scope:type_name -> gulmora.control.v1.SwapScope
+	6,  // 7: gulmora.control.v1.ScopeRecord.versions:type_name -> gulmora.control.v1.VersionRecord
+	15, // 8: gulmora.control.v1.ScopeRecord.swap_duration:type_name -> google.protobuf.Duration
+	5,  // 9: gulmora.control.v1.ScopeRecord.reference_failures:type_name -> gulmora.control.v1.ReferenceFailure
+	7,  // 10: gulmora.control.v1.VersionRecord.accepted:type_name -> gulmora.control.v1.Consensus
+	9,  // 11: gulmora.control.v1.VersionRecord.fresh_starts:type_name -> gulmora.control.v1.FreshStart
+	14, // 12: gulmora.control.v1.Consensus.fingerprint:type_name -> gulmora.control.v1.Fingerprint
+	8,  // 13: gulmora.control.v1.Consensus.witnesses:type_name -> gulmora.control.v1.Witness
+	0,  // 14: gulmora.control.v1.Witness.kind:type_name -> gulmora.control.v1.LoadKind
+	13, // 15: gulmora.control.v1.SwapBan.scope:type_name -> gulmora.control.v1.SwapScope
+	4,  // 16: gulmora.control.v1.UpdateReferences.records:type_name -> gulmora.control.v1.ScopeRecord
+	12, // 17: gulmora.control.v1.UpdateReferences.roles:type_name -> gulmora.control.v1.UpdateReferences.RolesEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_reference_proto_init() }
@@ -861,7 +946,7 @@ func file_gulmora_control_v1_reference_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_reference_proto_rawDesc), len(file_gulmora_control_v1_reference_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,8 +105,8 @@ type Result struct {
 	Scope *controlv1.SwapScope
 	// Fingerprint is nil if none was taken. It may accompany Err.
 	Fingerprint *controlv1.Fingerprint
-	// SwapDifference is controlv1.EngineLoad.swap_difference.
-	SwapDifference string
+	// RandomSwap is controlv1.EngineLoad.random_swap.
+	RandomSwap *controlv1.RandomSwap
 	// Duration is that of a swap, without the release's checks.
 	Duration time.Duration
 	Err      error

@@ -31,7 +31,7 @@ func (l *loadLog) addLoad(now time.Time, engine *Engine, kind controlv1.LoadKind
 	// The time keeps the IDs apart from those of the worker's earlier processes.
 	l.lastID = max(l.lastID+1, uint64(max(now.UnixNano(), 0)))
 	load := &controlv1.EngineLoad{
-		Id: l.lastID, Digest: bytes.Clone(engine.Version[:]), Scope: engine.Scope, Kind: kind, Fingerprint: result.Fingerprint, SwapDifference: result.SwapDifference,
+		Id: l.lastID, Digest: bytes.Clone(engine.Version[:]), Scope: engine.Scope, Kind: kind, Fingerprint: result.Fingerprint, RandomSwap: result.RandomSwap,
 	}
 	if result.Fingerprint == nil {
 		load.Error = controlapi.EncodeError(result.Err)

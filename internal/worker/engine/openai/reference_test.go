@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -116,7 +115,7 @@ func TestReferenceOnVLLM(t *testing.T) {
 			require.Regexp(t, expected, f.compareSwap(t))
 		})
 	}
-	t.Run("closure after a small release, without a swap from random weights", func(t *testing.T) {
+	t.Run("closure after a small release needs a swap from random weights", func(t *testing.T) {
 		const relativeChange = 0.003
 		original, changed := f.versions, server.GenerateModel(2)
 		defer func() { f.versions = original }()
@@ -125,9 +124,9 @@ func TestReferenceOnVLLM(t *testing.T) {
 		}
 		f.versions = [2]*store.Version{original[1], changed.StageComplete(t, enginetest.OpenStore(t))}
 		setDerivedFault(t, "closure")
-		difference := f.compareSwap(t)
-		require.NotEqual(t, takeFingerprint(t, f.reference).GetLogprobs(), takeFingerprint(t, f.loaded).GetLogprobs())
-		expectedfailure.Run(t, "B461", func(t require.TestingT) { require.NotEmpty(t, difference) })
+		require.Empty(t, f.compareSwap(t), "the difference is within the tolerance")
+		version := &controlv1.VersionRecord{Accepted: []*controlv1.Consensus{{Fingerprint: takeFingerprint(t, f.reference)}}}
+		require.True(t, controlapi.NeedsRandomSwap(nil, version, &controlv1.EngineLoad{Fingerprint: takeFingerprint(t, f.loaded)}))
 	})
 	t.Run("process-cache", func(t *testing.T) {
 		// A reference has other weights than the fleet when it fills the cache.
