@@ -66,7 +66,7 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	case *controlv1.Command_DrainSite:
 		return nil, t.drainSite(operation.DrainSite)
 	case *controlv1.Command_RemoveSite:
-		return nil, t.removeAndRevoke(func() error { return t.removeSite(operation.RemoveSite.GetName()) })
+		return nil, t.removeAndRevoke(func() error { return t.removeSite(operation.RemoveSite) })
 	case *controlv1.Command_RegisterNode:
 		return nil, t.registerNode(operation.RegisterNode)
 	case *controlv1.Command_CreateKey:

@@ -80,6 +80,7 @@ func (t transition) commit(commit *controlv1.Commit) error {
 	t.recordWaveCommit(rollout)
 	t.desired.WaveIndex, t.desired.ReleaseAttempt = commit.GetWaveIndex(), 0
 	t.setPhase(controlv1.CutoverPhase_CUTOVER_PHASE_SCHEDULED)
+	t.raiseBarrier()
 	return nil
 }
 

@@ -14,8 +14,10 @@ import (
 
 // Gate is the input of the decision to commit a wave.
 type Gate struct {
-	// Sites are the live sites, sorted by name.
+	// Sites are the sites with a live holder, sorted by name.
 	Sites []SiteGate
+	// ExtendedSites are the other sites in which a router may have an extension. They have no report, so each blocks the commit.
+	ExtendedSites []string
 	// LiveSlots and FleetSlots are the undrained slots of live sites and of all sites.
 	LiveSlots, FleetSlots int64
 	// AwaitsUpload means that the origins may not hold the version durably yet.
@@ -44,7 +46,7 @@ func (g Gate) CoversFleet() bool { return g.LiveSlots > 0 && 2*g.LiveSlots >= g.
 
 // Passes reports whether a wave may commit.
 func (g Gate) Passes() bool {
-	return !g.AwaitsUpload && g.CoversFleet() && !slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return !site.Passes() })
+	return !g.AwaitsUpload && len(g.ExtendedSites) == 0 && g.CoversFleet() && !slices.ContainsFunc(g.Sites, func(site SiteGate) bool { return !site.Passes() })
 }
 
 // SelectSites returns the gate as it would be if only the sites that match were live.
@@ -89,6 +91,8 @@ func (s *State) EvaluateGate(oldestFreshIndex uint64, getRenewal func(*controlv1
 		if isLive[index] {
 			gate.Sites = append(gate.Sites, SiteGate{Site: site, Capacity: capacities[index]})
 			gate.LiveSlots += site.UndrainedSlots
+		} else if s.mayHaveExtension(site.Name) {
+			gate.ExtendedSites = append(gate.ExtendedSites, site.Name)
 		}
 	}
 	return gate

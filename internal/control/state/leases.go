@@ -17,8 +17,10 @@ import (
 // relinquished one remains until then, so that its delayed renewals are refused.
 func (s *State) ListHolders() []*controlv1.Holder { return s.snapshot.GetHolders() }
 
-// IsLive reports whether holder may still admit requests.
-func IsLive(holder *controlv1.Holder) bool { return !holder.GetRenewal().GetRelinquished() }
+// IsLive reports whether holder may still admit requests under its grants.
+func IsLive(holder *controlv1.Holder) bool {
+	return !holder.GetRenewal().GetRelinquished() && !holder.GetIsBlocked()
+}
 
 // CheckGrant returns why renewal gets no grant, or nil. The answer does not
 // change while the entry that contains renewal applies, except by a release.
@@ -40,7 +42,7 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("the routers are changing their rule for client IDs, and router %s runs a binary that would not wait for the others", router.GetName())
 	case renewal.GetClusterVersion() < core.ClusterVersion4 && s.requiresKeyLimits():
 		return fmt.Errorf("router %s runs a binary that ignores the priorities and stream limits of API keys: upgrade it", router.GetName())
-	case !IsLive(s.FindHolder(renewal.GetRouter(), renewal.GetIncarnation())):
+	case s.FindHolder(renewal.GetRouter(), renewal.GetIncarnation()).GetRenewal().GetRelinquished():
 		return fmt.Errorf("incarnation %d of router %s has relinquished its lease", renewal.GetIncarnation(), router.GetName())
 	default:
 		return nil
@@ -75,6 +77,8 @@ func (t transition) renewLease(renewal *controlv1.Renewal, batch *controlv1.Rene
 			holder = &controlv1.Holder{Renewal: renewal, Site: controlapi.FindMember(t.desired.GetRegistry(), renewal.GetRouter()).GetSite()}
 			t.snapshot.Holders = append(t.snapshot.Holders, holder)
 		}
+		t.recordVoters(holder, renewal)
+		t.readmitSites(holder.GetSite())
 		holder.GrantIndex, holder.Epoch = t.index, t.desired.GetEpoch()
 		earlierLifetime := holder.GetTtl().AsDuration()
 		if bound := batch.GetEarlierGrantLifetime(); bound != nil {
@@ -107,11 +111,12 @@ func (t transition) removeHolder(holder *controlv1.Holder) {
 	t.snapshot.Holders = slices.DeleteFunc(t.snapshot.Holders, func(other *controlv1.Holder) bool { return other == holder })
 }
 
-// GetLongestTTL bounds how long after now any outstanding grant can expire.
+// GetLongestTTL bounds how long after now any outstanding grant can expire. A blocked
+// holder counts, because its next grant lets it use the earlier ones for the previous epoch.
 func (s *State) GetLongestTTL() time.Duration {
 	var longest time.Duration
 	for _, holder := range s.ListHolders() {
-		if IsLive(holder) {
+		if !holder.GetRenewal().GetRelinquished() {
 			longest = max(longest, holder.GetTtl().AsDuration())
 		}
 	}

@@ -203,7 +203,8 @@ func (t transition) drainSite(drain *controlv1.DrainSite) error {
 	})
 }
 
-func (t transition) removeSite(name string) error {
+func (t transition) removeSite(removal *controlv1.RemoveSite) error {
+	name := removal.GetName()
 	site, err := t.getSite(name)
 	if err != nil {
 		return err
@@ -220,6 +221,9 @@ func (t transition) removeSite(name string) error {
 		return err
 	}
 	t.forgetDepartedWorkers()
+	if removal.GetIsStopped() {
+		t.markWitnessesStopped(name)
+	}
 	mayLackNodes := t.IsRecovering() || t.desired.GetLineage().GetRecoveryIndex() != 0 || t.wasOverridden()
 	if mayLackNodes && t.GetClusterVersion() >= core.ClusterVersion5 {
 		t.snapshot.RemovedSites = insertSorted(t.snapshot.GetRemovedSites(), name)

@@ -43,11 +43,12 @@ func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 			RegistryIndex: t.desired.GetRegistry().GetLogIndex(),
 		}
 	}
-	recovery.LogIndex, recovery.SettledNodes = index, nil
+	recovery.LogIndex, recovery.SettledNodes, recovery.StoppedRouters = index, nil, nil
 	t.snapshot.Recovery = recovery
 	// Nodes may have persisted a lower limit of the lost log, so the leader announces one again.
 	t.desired.TtlLimit, t.snapshot.GrantableTtl = nil, nil
 	t.snapshot.Holders = nil
+	t.clearFencing()
 	t.stampDesiredState()
 }
 
@@ -101,6 +102,15 @@ func (s *State) IsSettled(node string) bool {
 	return isSettled
 }
 
+// IsRouterStopped reports whether an operator has drained the named router during the current recovery, which states that it is
+// stopped. Below cluster version 6, the state cannot tell that from a report by a router that was drained before.
+func (s *State) IsRouterStopped(name string) bool {
+	if s.GetClusterVersion() < core.ClusterVersion6 {
+		return s.IsSettled(name) && !s.IsRouterInService(name)
+	}
+	return slices.Contains(s.GetRecovery().GetStoppedRouters(), name)
+}
+
 // ListUnreportedRouters returns the routers that recovery waits for. Any of them
 // may be the only one that served the highest epoch, even one that this state
 // calls drained: the lost log may have undrained it.
@@ -119,6 +129,9 @@ func (t transition) excludeFromRecovery(matches func(*controlv1.Member) bool) {
 	for _, member := range t.desired.GetRegistry().GetMembers() {
 		if recovery := t.GetRecovery(); recovery != nil && matches(member) && !t.isVersion1 {
 			recovery.SettledNodes = insertSorted(recovery.SettledNodes, member.GetName())
+			if hasRole(member, core.RoleRouter) && t.GetClusterVersion() >= core.ClusterVersion6 {
+				recovery.StoppedRouters = insertSorted(recovery.StoppedRouters, member.GetName())
+			}
 		}
 	}
 }

@@ -122,11 +122,12 @@ func decodeVersioned(data []byte, message versionedMessage) error {
 // member does alike.
 func (s *State) Apply(index uint64, entry *controlv1.Entry) (*controlv1.Rollout, error) {
 	t := transition{State: s, index: index, action: entry.GetAction(), leaderID: entry.GetLeaderId(), isVersion1: entry.GetStateMachineVersion() == 1}
-	before := t.getRolloutMarker()
+	before, earlierRegistry := t.getRolloutMarker(), s.desired.GetRegistry()
 	rollout, rejection := t.applyOperation(entry)
 	if t.getRolloutMarker() != before {
 		t.recordWithdrawals()
 	}
+	t.updateFencing(earlierRegistry)
 	return rollout, rejection
 }
 
@@ -167,6 +168,18 @@ func (t transition) applyOperation(entry *controlv1.Entry) (*controlv1.Rollout, 
 		return nil, t.updateReferences(operation.UpdateReferences)
 	case *controlv1.Entry_SetWithdrawnSites:
 		return nil, t.setWithdrawnSites(operation.SetWithdrawnSites)
+	case *controlv1.Entry_SetWitnesses:
+		return nil, t.setWitnesses(operation.SetWitnesses)
+	case *controlv1.Entry_SuspendSites:
+		return nil, t.suspendSites(operation.SuspendSites)
+	case *controlv1.Entry_BlockHolder:
+		return nil, t.blockHolder(operation.BlockHolder)
+	case *controlv1.Entry_RecordSeal:
+		t.recordSeal(operation.RecordSeal)
+		return nil, nil
+	case *controlv1.Entry_SetExtensionLimit:
+		t.setExtensionLimit(operation.SetExtensionLimit)
+		return nil, nil
 	case *controlv1.Entry_SetTtlLimit:
 		t.setTTLLimit(operation.SetTtlLimit)
 		return nil, nil
@@ -209,6 +222,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 		ClientIdsOnAnyKey:  s.desired.GetClientIdsOnAnyKey(),
 		ClientIdFenceIndex: s.desired.GetClientIdFenceIndex(),
 		UntriedSites:       s.desired.GetUntriedSites(),
+		Fencing:            s.desired.GetFencing(),
 		SwapCheck:          s.desired.GetSwapCheck(),
 		WithdrawnSites:     s.desired.GetWithdrawnSites(),
 		SwapVerdicts:       s.desired.GetSwapVerdicts(),

@@ -202,7 +202,9 @@ type SealReport struct {
 	// From the sample until the end of every promise that the witness made before it had `barrier_index`.
 	EarlierPromise *durationpb.Duration `protobuf:"bytes,3,opt,name=earlier_promise,json=earlierPromise,proto3" json:"earlier_promise,omitempty"`
 	// The sites whose routers have recently called this witness or answered its router. Sorted.
-	HeardSites    []string `protobuf:"bytes,4,rep,name=heard_sites,json=heardSites,proto3" json:"heard_sites,omitempty"`
+	HeardSites []string `protobuf:"bytes,4,rep,name=heard_sites,json=heardSites,proto3" json:"heard_sites,omitempty"`
+	// From the sample until the end of every promise so far. It tells the leader whether an early activation can succeed.
+	Promise       *durationpb.Duration `protobuf:"bytes,5,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *SealReport) GetEarlierPromise() *durationpb.Duration {
 func (x *SealReport) GetHeardSites() []string {
 	if x != nil {
 		return x.HeardSites
+	}
+	return nil
+}
+
+func (x *SealReport) GetPromise() *durationpb.Duration {
+	if x != nil {
+		return x.Promise
 	}
 	return nil
 }
@@ -584,6 +593,96 @@ func (x *BlockHolder) GetGrantIndex() uint64 {
 	return 0
 }
 
+// WitnessStatus is the leader's view of the witnesses.
+type WitnessStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of both sets, sorted. No lease is extended while it is empty.
+	Witnesses []string `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Those of `witnesses` that are not ready, or do not reach the leader. It is empty while the leader is new.
+	UnresponsiveWitnesses []string `protobuf:"bytes,2,rep,name=unresponsive_witnesses,json=unresponsiveWitnesses,proto3" json:"unresponsive_witnesses,omitempty"`
+	// The others form no quorum, so no wave commits, and no revocation, drain or removal succeeds.
+	LacksQuorum bool `protobuf:"varint,3,opt,name=lacks_quorum,json=lacksQuorum,proto3" json:"lacks_quorum,omitempty"`
+	// The previous set is still part of a quorum.
+	IsChanging bool `protobuf:"varint,4,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"`
+	// As in Fencing.
+	SuspendedSites []string             `protobuf:"bytes,5,rep,name=suspended_sites,json=suspendedSites,proto3" json:"suspended_sites,omitempty"`
+	ExtensionLimit *durationpb.Duration `protobuf:"bytes,6,opt,name=extension_limit,json=extensionLimit,proto3" json:"extension_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WitnessStatus) Reset() {
+	*x = WitnessStatus{}
+	mi := &file_gulmora_control_v1_fencing_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessStatus) ProtoMessage() {}
+
+func (x *WitnessStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_fencing_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessStatus.ProtoReflect.Descriptor instead.
+func (*WitnessStatus) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_fencing_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WitnessStatus) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *WitnessStatus) GetUnresponsiveWitnesses() []string {
+	if x != nil {
+		return x.UnresponsiveWitnesses
+	}
+	return nil
+}
+
+func (x *WitnessStatus) GetLacksQuorum() bool {
+	if x != nil {
+		return x.LacksQuorum
+	}
+	return false
+}
+
+func (x *WitnessStatus) GetIsChanging() bool {
+	if x != nil {
+		return x.IsChanging
+	}
+	return false
+}
+
+func (x *WitnessStatus) GetSuspendedSites() []string {
+	if x != nil {
+		return x.SuspendedSites
+	}
+	return nil
+}
+
+func (x *WitnessStatus) GetExtensionLimit() *durationpb.Duration {
+	if x != nil {
+		return x.ExtensionLimit
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_fencing_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_fencing_proto_rawDesc = "" +
@@ -604,14 +703,15 @@ const file_gulmora_control_v1_fencing_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x04 \x01(\bR\tisStopped\"\xb1\x01\n" +
+	"is_stopped\x18\x04 \x01(\bR\tisStopped\"\xe6\x01\n" +
 	"\n" +
 	"SealReport\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12#\n" +
 	"\rbarrier_index\x18\x02 \x01(\x04R\fbarrierIndex\x12B\n" +
 	"\x0fearlier_promise\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0eearlierPromise\x12\x1f\n" +
 	"\vheard_sites\x18\x04 \x03(\tR\n" +
-	"heardSites\"\x82\x01\n" +
+	"heardSites\x123\n" +
+	"\apromise\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\apromise\"\x82\x01\n" +
 	"\vHolderBlock\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
@@ -632,7 +732,15 @@ const file_gulmora_control_v1_fencing_proto_rawDesc = "" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vgrant_index\x18\x03 \x01(\x04R\n" +
-	"grantIndexB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"grantIndex\"\x95\x02\n" +
+	"\rWitnessStatus\x12\x1c\n" +
+	"\twitnesses\x18\x01 \x03(\tR\twitnesses\x125\n" +
+	"\x16unresponsive_witnesses\x18\x02 \x03(\tR\x15unresponsiveWitnesses\x12!\n" +
+	"\flacks_quorum\x18\x03 \x01(\bR\vlacksQuorum\x12\x1f\n" +
+	"\vis_changing\x18\x04 \x01(\bR\n" +
+	"isChanging\x12'\n" +
+	"\x0fsuspended_sites\x18\x05 \x03(\tR\x0esuspendedSites\x12B\n" +
+	"\x0fextension_limit\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0eextensionLimitB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_fencing_proto_rawDescOnce sync.Once
@@ -646,7 +754,7 @@ func file_gulmora_control_v1_fencing_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_fencing_proto_rawDescData
 }
 
-var file_gulmora_control_v1_fencing_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_gulmora_control_v1_fencing_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gulmora_control_v1_fencing_proto_goTypes = []any{
 	(*Fencing)(nil),             // 0: gulmora.control.v1.Fencing
 	(*WitnessMember)(nil),       // 1: gulmora.control.v1.WitnessMember
@@ -657,21 +765,24 @@ var file_gulmora_control_v1_fencing_proto_goTypes = []any{
 	(*RecordSeal)(nil),          // 6: gulmora.control.v1.RecordSeal
 	(*SuspendSites)(nil),        // 7: gulmora.control.v1.SuspendSites
 	(*BlockHolder)(nil),         // 8: gulmora.control.v1.BlockHolder
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*WitnessStatus)(nil),       // 9: gulmora.control.v1.WitnessStatus
+	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
 }
 var file_gulmora_control_v1_fencing_proto_depIdxs = []int32{
-	1, // 0: gulmora.control.v1.Fencing.witnesses:type_name -> gulmora.control.v1.WitnessMember
-	1, // 1: gulmora.control.v1.Fencing.previous_witnesses:type_name -> gulmora.control.v1.WitnessMember
-	9, // 2: gulmora.control.v1.Fencing.fence_delay:type_name -> google.protobuf.Duration
-	9, // 3: gulmora.control.v1.Fencing.extension_limit:type_name -> google.protobuf.Duration
-	9, // 4: gulmora.control.v1.SealReport.earlier_promise:type_name -> google.protobuf.Duration
-	1, // 5: gulmora.control.v1.SetWitnesses.witnesses:type_name -> gulmora.control.v1.WitnessMember
-	9, // 6: gulmora.control.v1.SetExtensionLimit.extension_limit:type_name -> google.protobuf.Duration
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: gulmora.control.v1.Fencing.witnesses:type_name -> gulmora.control.v1.WitnessMember
+	1,  // 1: gulmora.control.v1.Fencing.previous_witnesses:type_name -> gulmora.control.v1.WitnessMember
+	10, // 2: gulmora.control.v1.Fencing.fence_delay:type_name -> google.protobuf.Duration
+	10, // 3: gulmora.control.v1.Fencing.extension_limit:type_name -> google.protobuf.Duration
+	10, // 4: gulmora.control.v1.SealReport.earlier_promise:type_name -> google.protobuf.Duration
+	10, // 5: gulmora.control.v1.SealReport.promise:type_name -> google.protobuf.Duration
+	1,  // 6: gulmora.control.v1.SetWitnesses.witnesses:type_name -> gulmora.control.v1.WitnessMember
+	10, // 7: gulmora.control.v1.SetExtensionLimit.extension_limit:type_name -> google.protobuf.Duration
+	10, // 8: gulmora.control.v1.WitnessStatus.extension_limit:type_name -> google.protobuf.Duration
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_fencing_proto_init() }
@@ -685,7 +796,7 @@ func file_gulmora_control_v1_fencing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_fencing_proto_rawDesc), len(file_gulmora_control_v1_fencing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
