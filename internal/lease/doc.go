@@ -15,4 +15,6 @@
 //     request was read, and send no byte until Lease.GetHoldDuration is 0.
 //  6. Stop using an older Lease before sending any later request: a request
 //     can acknowledge that the previous epoch is released.
+//  7. Call StartWitness first. After every event, and at short intervals, send the result of ListWitnessCalls.
+//     Pass other routers' calls to HandleWitnessRequest, and their responses to HandleWitnessResponse, followed by step 4.
 package lease

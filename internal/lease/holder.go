@@ -34,8 +34,9 @@ type Holder struct {
 
 	lease   Lease
 	desired *controlv1.DesiredState
-	// siteWorkers, which is sorted, and registeredSlots are derived from desired's registry.
+	// siteWorkers, which is sorted, siteRouters and registeredSlots are derived from desired's registry.
 	siteWorkers     []string
+	siteRouters     []core.Member
 	registeredSlots int64
 	record          *controlv1.EpochRecord
 	// States with a lower log index than stateIndex are ignored.
@@ -58,6 +59,7 @@ type Holder struct {
 	reportedCapacity    *controlv1.SiteCapacity
 	reportedWorkerCount int
 	reports             reportEncoder
+	peers               peerState
 }
 
 // pendingRequest is a renewal that has no response yet.
@@ -179,6 +181,7 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 	}
 	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex(), Position: position}
 	request.NeedsFirstLease, h.reportedWorkerCount = !h.hasHeldLease, len(report.GetWorkers())
+	request.Seal = h.newSealReport(now)
 	if h.isRecovering {
 		request.OpenRecoveryIndex = h.stateIndex
 		renewal.EpochRecord = controlapi.CopyEpochRecord(h.record)
@@ -208,11 +211,15 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 		h.divergence = controlapi.ErrOlderState
 		return
 	case logIndex < h.stateIndex:
+		h.confirmWitness(now, request, response)
 		h.handleReorderedResponse(request, now, response)
 		return
 	}
 	h.HandleDesiredState(response.GetDesiredState())
 	isAccepted := h.desired.GetLogIndex() == response.GetDesiredState().GetLogIndex()
+	if isAccepted {
+		h.confirmWitness(now, request, response)
+	}
 	if grant := response.GetGrant(); grant != nil && isAccepted && !h.isRelinquished {
 		h.divergence = nil
 		h.lease.applyGrant(request.sentAt, now, grant)
@@ -272,10 +279,14 @@ func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 }
 
 func (h *Holder) readRegistry(registry *controlv1.Registry) {
-	h.siteWorkers, h.registeredSlots = nil, controlapi.SumRegisteredSlots(registry, h.site)
+	h.siteWorkers, h.siteRouters, h.registeredSlots = nil, nil, controlapi.SumRegisteredSlots(registry, h.site)
 	for _, member := range registry.GetMembers() {
-		if member.GetSite() == string(h.site) && member.GetRole() == string(core.RoleWorker) {
+		switch {
+		case member.GetSite() != string(h.site):
+		case member.GetRole() == string(core.RoleWorker):
 			h.siteWorkers = append(h.siteWorkers, member.GetName())
+		case member.GetRole() == string(core.RoleRouter):
+			h.siteRouters = append(h.siteRouters, controlapi.DecodeMember(member))
 		}
 	}
 }
@@ -286,7 +297,7 @@ func differsOnlyInAssignments(previous, current *controlv1.DesiredState) bool {
 	fields := after.Descriptor().Fields()
 	for index := range fields.Len() {
 		switch field := fields.Get(index); field.Name() {
-		case "log_index", "assignments", "registry":
+		case "log_index", "assignments", "fleet_assignments", "registry":
 		default:
 			if !before.Get(field).Equal(after.Get(field)) {
 				return false

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
 // The reasons for which Lease.Admit does not admit a request.
@@ -20,10 +21,16 @@ var (
 	ErrPaused = errors.New("admission is paused for a cutover")
 	// ErrPauseTimeout replaces ErrPaused if no leader ends an early activation in time.
 	ErrPauseTimeout = errors.New("the router released its epoch for a cutover, and has no reply from the control group")
+	// ErrUnsealed replaces a held admission if nobody can tell in time when the epoch becomes visible.
+	ErrUnsealed = errors.New("a cutover is committed, but neither this router nor the control group reaches a majority of the witnesses")
 )
 
-// unknownNotBefore is later than any clock reading, and can be subtracted from without overflow.
-const unknownNotBefore = clock.Instant(math.MaxInt64 / 2)
+const (
+	// unknownNotBefore is later than any clock reading, and can be subtracted from without overflow.
+	unknownNotBefore = clock.Instant(math.MaxInt64 / 2)
+	// unsealedHoldTimeout is how long after the previous epoch's end requests are held without a known notBefore.
+	unsealedHoldTimeout = 3 * time.Second
+)
 
 // Admission is the epoch at which a request is served.
 type Admission struct {
@@ -44,17 +51,25 @@ type Lease struct {
 	// moving is the cohorts of wave until it is active, and then empty.
 	moving core.CohortSet
 	phase  controlv1.CutoverPhase
-	// expiry is never later than the fence of any later wave.
-	expiry clock.Deadline
-	// previousExpiry is never later than the fence of wave.
-	previousExpiry clock.Deadline
-	// notBefore is never earlier than the fence of wave.
+	// granted comes from the control group, and extended from a quorum of witnesses.
+	granted, extended deadlines
+	// notBefore is never earlier than the fence of wave, or than the end of its seal.
 	notBefore clock.Instant
+	// unsealedHold ends the wait for a notBefore. It has no duration until the first grant in wave.
+	unsealedHold clock.Deadline
 
 	releaseAttempt uint32
-	// pause starts at the first acknowledgement of releaseAttempt, and has no duration until then. Each grant restarts it.
+	// pause starts at the first acknowledgement of releaseAttempt, and has no duration until then. Each grant or extension restarts it.
 	pause        clock.Deadline
 	pauseTimeout time.Duration
+}
+
+// deadlines are those of one source of leases.
+type deadlines struct {
+	// expiry is never later than the notBefore of any later wave.
+	expiry clock.Deadline
+	// previousExpiry is never later than the notBefore of the current wave.
+	previousExpiry clock.Deadline
 }
 
 type cohortGroup struct {
@@ -75,13 +90,16 @@ func getWaveID(desired *controlv1.DesiredState) waveID {
 // Admit returns the epoch for a request of cohort that has been read completely.
 func (l *Lease) Admit(now clock.Reading, cohort core.Cohort) (Admission, error) {
 	switch {
-	case l.expiry.HasPassed(now):
+	case l.GetRemaining(now) == 0:
 		return Admission{}, ErrNoLease
 	case l.current.Epoch == 0:
 		return Admission{}, ErrNoEpoch
 	case !l.moving.Contains(cohort):
 		return l.getActiveEpoch(cohort), nil
-	case l.previousExpiry.HasPassed(now):
+	case l.GetPauseDuration(now) == 0:
+		if l.GetUnsealedTimeout(now) == 0 {
+			return Admission{}, ErrUnsealed
+		}
 		admission := l.current
 		admission.IsHeld = l.GetHoldDuration(now, cohort, admission.Epoch) > 0
 		return admission, nil
@@ -131,12 +149,39 @@ func (l *Lease) GetHoldDuration(now clock.Reading, cohort core.Cohort, epoch cor
 
 // GetPauseDuration returns the longest time for which Admit can keep returning ErrPaused.
 func (l *Lease) GetPauseDuration(now clock.Reading) time.Duration {
-	return l.previousExpiry.GetRemaining(now)
+	return max(l.granted.previousExpiry.GetRemaining(now), l.extended.previousExpiry.GetRemaining(now))
+}
+
+// GetUnsealedTimeout returns the time until a held request fails with ErrUnsealed. It is very long once notBefore is known.
+func (l *Lease) GetUnsealedTimeout(now clock.Reading) time.Duration {
+	if l.knowsNotBefore(now) {
+		return witness.UnknownNotBefore
+	}
+	if l.unsealedHold.Duration == 0 {
+		return l.GetRemaining(now)
+	}
+	return l.unsealedHold.GetRemaining(now)
+}
+
+func (l *Lease) knowsNotBefore(now clock.Reading) bool {
+	return l.notBefore.Sub(now.Boot) < witness.UnknownNotBefore/2
+}
+
+// needsQuorumForWave reports whether requests of the pending wave would soon be refused for lack of a leader's word.
+func (l *Lease) needsQuorumForWave(now clock.Reading, margin time.Duration) bool {
+	remaining := l.GetPauseDuration(now)
+	isPauseEnding := l.IsPauseTimed() && l.pause.GetRemaining(now) < min(l.pause.Duration/2, remaining)
+	return l.moving.Len() > 0 && l.GetRemaining(now) > 0 && (isPauseEnding || !l.knowsNotBefore(now) && remaining < margin)
 }
 
 // GetRemaining returns the time until the lease expires.
 func (l *Lease) GetRemaining(now clock.Reading) time.Duration {
-	return l.expiry.GetRemaining(now)
+	return max(l.granted.expiry.GetRemaining(now), l.extended.expiry.GetRemaining(now))
+}
+
+// IsExtended reports whether the lease depends on the witnesses, because its extension outlasts its grants.
+func (l *Lease) IsExtended(now clock.Reading) bool {
+	return l.extended.expiry.GetRemaining(now) > l.granted.expiry.GetRemaining(now)
 }
 
 // IsPauseTimed reports whether the timeout of an attempt at early activation is running.
@@ -162,9 +207,9 @@ func (l *Lease) isReleasing() bool { return l.phase == controlv1.CutoverPhase_CU
 func (l *Lease) applyDesiredState(desired *controlv1.DesiredState) {
 	isNewWave := getWaveID(desired) != l.wave
 	if isNewWave {
-		// Every grant so far precedes the new commit, so it expires before the new fence.
-		l.previousExpiry = l.expiry
-		l.notBefore = unknownNotBefore
+		// Every grant so far expires before the new fence, and every extension before the new seal ends.
+		l.granted.previousExpiry, l.extended.previousExpiry = l.granted.expiry, l.extended.expiry
+		l.notBefore, l.unsealedHold = unknownNotBefore, clock.Deadline{}
 	}
 	if isNewWave || desired.GetReleaseAttempt() != l.releaseAttempt {
 		l.pause = clock.Deadline{}
@@ -179,21 +224,31 @@ func (l *Lease) applyDesiredState(desired *controlv1.DesiredState) {
 
 // applyGrant requires that grant was issued in the current wave.
 func (l *Lease) applyGrant(sentAt, receivedAt clock.Reading, grant *controlv1.Grant) {
-	l.expiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
-	l.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetPreviousExpiry().AsDuration()})
+	l.granted.expiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
+	l.granted.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetPreviousExpiry().AsDuration()})
 	l.notBefore = min(l.notBefore, receivedAt.Boot.Add(grant.GetNotBefore().AsDuration()))
+	if remaining := l.GetPauseDuration(receivedAt); remaining > 0 || l.unsealedHold.Duration == 0 {
+		l.unsealedHold = clock.Deadline{Start: receivedAt, Duration: remaining + unsealedHoldTimeout}
+	}
 	// A grant proves that the control group still commits, so it will end the pause.
 	l.pauseTimeout, l.pause.Start = grant.GetPauseTimeout().AsDuration(), receivedAt
+}
+
+// applyExtension requires that a quorum voted for it in the current wave. It never extends the previous epoch.
+func (l *Lease) applyExtension(now clock.Reading, expiry clock.Deadline, notBefore clock.Instant) {
+	l.extended.expiry.Extend(now, expiry)
+	// The wave now has a known end, so the pause has one too.
+	l.notBefore, l.pause.Start = min(l.notBefore, notBefore), now
 }
 
 // applyPreviousGrant requires that grant was issued in an earlier wave. It then
 // precedes the commit of the current wave in the log, and expires before its fence.
 func (l *Lease) applyPreviousGrant(sentAt, receivedAt clock.Reading, grant *controlv1.Grant) {
-	l.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
+	l.granted.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
 }
 
 func (l *Lease) revoke() {
-	l.expiry, l.previousExpiry = clock.Deadline{}, clock.Deadline{}
+	l.granted, l.extended = deadlines{}, deadlines{}
 }
 
 func newAdmission(epoch uint64, version *controlv1.Version) Admission {

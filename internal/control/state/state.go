@@ -231,6 +231,7 @@ func (s *State) NewDesiredState(site core.SiteName, registryIndex uint64) *contr
 	}
 	desired.WithdrawnDigestPrefixes = s.desired.GetWithdrawnDigestPrefixes()
 	desired.FleetHasAssignments = len(s.desired.GetAssignments()) > 0
+	desired.FleetAssignments = controlapi.PackAssignments(s.desired)
 	s.copyAssignments(desired, site)
 	s.copyOpenRollouts(desired)
 	if registry.GetLogIndex() != registryIndex {

@@ -129,6 +129,12 @@ type DesiredState struct {
 	Assignments map[string]string `protobuf:"bytes,16,rep,name=assignments,proto3" json:"assignments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A worker of any site has an assignment. It is derived for each receiver.
 	FleetHasAssignments bool `protobuf:"varint,170,opt,name=fleet_has_assignments,json=fleetHasAssignments,proto3" json:"fleet_has_assignments,omitempty"`
+	// The assignments of all sites, so that a router can pass its state to another site. It has two bits for each member of
+	// `registry`, from the lowest: 1 for `current`, 2 for `previous`, 3 for `target`, or 0. Empty without witnesses.
+	FleetAssignments []byte `protobuf:"bytes,171,opt,name=fleet_assignments,json=fleetAssignments,proto3" json:"fleet_assignments,omitempty"`
+	// Never set by the control group: a router has seen a quorum of witnesses end the pending wave, and has applied its activation
+	// to this message. It replaces a state of the same `log_index`.
+	IsActivatedByWitnesses bool `protobuf:"varint,172,opt,name=is_activated_by_witnesses,json=isActivatedByWitnesses,proto3" json:"is_activated_by_witnesses,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Replaces `registry` on the way to a node of cluster version 6 that has a recent one.
@@ -316,6 +322,20 @@ func (x *DesiredState) GetAssignments() map[string]string {
 func (x *DesiredState) GetFleetHasAssignments() bool {
 	if x != nil {
 		return x.FleetHasAssignments
+	}
+	return false
+}
+
+func (x *DesiredState) GetFleetAssignments() []byte {
+	if x != nil {
+		return x.FleetAssignments
+	}
+	return nil
+}
+
+func (x *DesiredState) GetIsActivatedByWitnesses() bool {
+	if x != nil {
+		return x.IsActivatedByWitnesses
 	}
 	return false
 }
@@ -997,7 +1017,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/fencing.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x98\x0e\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/fencing.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x82\x0f\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -1017,7 +1037,9 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0frelease_attempt\x18\v \x01(\rR\x0ereleaseAttempt\x120\n" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
 	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x123\n" +
-	"\x15fleet_has_assignments\x18\xaa\x01 \x01(\bR\x13fleetHasAssignments\x128\n" +
+	"\x15fleet_has_assignments\x18\xaa\x01 \x01(\bR\x13fleetHasAssignments\x12,\n" +
+	"\x11fleet_assignments\x18\xab\x01 \x01(\fR\x10fleetAssignments\x12:\n" +
+	"\x19is_activated_by_witnesses\x18\xac\x01 \x01(\bR\x16isActivatedByWitnesses\x128\n" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12H\n" +
 	"\x0eregistry_delta\x18Z \x01(\v2!.gulmora.control.v1.RegistryDeltaR\rregistryDelta\x12'\n" +

@@ -54,7 +54,7 @@
   rule: The lease is checked at every admission.
   edits:
     - file: lease/lease.go
-      old: "case l.expiry.HasPassed(now):"
+      old: "case l.GetRemaining(now) == 0:"
       new: "case false:"
 - name: no-wall-clock
   rule: A forward jump of the wall clock counts as expiry.
@@ -339,7 +339,7 @@
       new: "case true:"
     - file: lease/lease.go
       old: "l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt()"
-      new: "l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt(); if l.isReleasing() { l.previousExpiry = clock.Deadline{} }"
+      new: "l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt(); if l.isReleasing() { l.granted.previousExpiry = clock.Deadline{} }"
   # The last two edits remove a second guard: the router now drops the previous
   # epoch once, instead of checking the phase at every admission.
 - name: cancel-extends-deadline
@@ -347,7 +347,7 @@
   edits:
     - file: lease/lease.go
       old: "l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt()"
-      new: "if l.isReleasing() { l.previousExpiry = l.expiry }; l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt()"
+      new: "if l.isReleasing() { l.granted.previousExpiry = l.granted.expiry }; l.phase, l.releaseAttempt = desired.GetPhase(), desired.GetReleaseAttempt()"
 - name: lower-index-state
   rule: A router ignores a state with a lower log index.
   edits:

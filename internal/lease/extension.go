@@ -1,0 +1,70 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/witness"
+)
+
+const (
+	// maxControlSilence is how long a router without a lease, such as one that has just started, waits for the control group alone.
+	maxControlSilence = 3 * time.Second
+	// roundsPerExtension sets the interval at which a router that still has a lease repeats its request.
+	roundsPerExtension = 20
+)
+
+// getExtensionLength returns 0 unless the state permits an extension of this router's lease.
+func (h *Holder) getExtensionLength() time.Duration {
+	registry, fencing := h.desired.GetRegistry(), h.desired.GetFencing()
+	member := controlapi.FindMember(registry, h.name)
+	isGrantable := member.GetRole() == string(core.RoleRouter) && !controlapi.IsDrained(registry, member) && !h.isWithdrawn() && !h.isRecovering && !h.isRelinquished
+	if !isGrantable || len(fencing.GetWitnesses()) == 0 || slices.Contains(fencing.GetSuspendedSites(), string(h.site)) {
+		return 0
+	}
+	return min(h.desired.GetTtlLimit().GetTtl().AsDuration(), witness.MaxExtension)
+}
+
+// needsExtension is false in a healthy fleet and through an election, because each promise delays the next early activation.
+func (h *Holder) needsExtension(now clock.Reading, length time.Duration) bool {
+	controlSilence := clock.Deadline{Start: h.peers.controlHeardAt, Duration: min(length/2, maxControlSilence)}
+	return h.lease.GetRemaining(now) < length/2 && controlSilence.HasPassed(now) || h.lease.needsQuorumForWave(now, length/4)
+}
+
+// startExtensionRound returns the calls of a new round, if one is due.
+func (h *Holder) startExtensionRound(now clock.Reading) []WitnessCall {
+	length := h.getExtensionLength()
+	if length == 0 || !h.peers.nextRound.HasPassed(now) || !h.needsExtension(now, length) {
+		return nil
+	}
+	h.peers.nextRound = clock.Deadline{Start: now, Duration: h.interval}
+	if h.lease.GetRemaining(now) > 0 {
+		h.peers.nextRound.Duration = length / roundsPerExtension
+	}
+	extend := &controlv1.ExtendRequest{Barrier: controlapi.GetBarrierPosition(h.desired), Length: durationpb.New(length)}
+	request := h.newWitnessRequest()
+	request.Operation = &controlv1.WitnessRequest_Extend{Extend: extend}
+	h.peers.rounds[request.GetSequence()] = witness.NewRound(now, length)
+	if h.isWitness() {
+		h.countVote(now, request.GetSequence(), h.name, h.peers.witness.Vote(now, extend))
+	}
+	return append(h.newCallsToWitnesses(request), h.newAnnouncements()...)
+}
+
+// countVote extends the lease once the round of sequence has a quorum. vote is nil for a refusal.
+func (h *Holder) countVote(now clock.Reading, sequence uint64, voter core.NodeName, vote *controlv1.Vote) {
+	round := h.peers.rounds[sequence]
+	if round == nil || vote == nil || h.getExtensionLength() == 0 {
+		return
+	}
+	round.AddVote(now, voter, vote)
+	if notBefore, hasQuorum := round.GetNotBefore(now, h.desired.GetFencing()); hasQuorum {
+		h.lease.applyExtension(now, round.GetExtension(), notBefore)
+	}
+}
