@@ -1,6 +1,8 @@
 package openaiwire
 
 import (
+	"strings"
+
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 )
@@ -102,8 +104,10 @@ func hasTensorInItems(items []byte) bool {
 
 func hasTensorMember(parts gjson.Result) bool {
 	for _, part := range parts.ForEach {
-		if part.Get("*_embeds").Exists() {
-			return true
+		for name, value := range part.ForEach {
+			if value.Type != gjson.Null && strings.HasSuffix(name.Str, "_embeds") {
+				return true
+			}
 		}
 	}
 	return false

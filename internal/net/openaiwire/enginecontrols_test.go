@@ -11,7 +11,7 @@ import (
 func TestClientsCannotControlAnEngine(t *testing.T) {
 	const (
 		prompts    = `"messages":[{"role":"user","content":"hi"}],"prompt":"hi","input":"hi",`
-		tensorTurn = `[{"role":"user","content":"hi"},{"role":"user","content":[{"type":"text","text":"a"},{"image_embeds":"AA=="}]}]`
+		tensorTurn = `[{"role":"user","content":"hi"},{"role":"user","content":[{"type":"text","text":"a"},{"audio_embeds":null,"image_embeds":"AA=="}]}]`
 	)
 	for _, endpoint := range []workerv1.Endpoint{
 		workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS, workerv1.Endpoint_ENDPOINT_COMPLETIONS, workerv1.Endpoint_ENDPOINT_RESPONSES, workerv1.Endpoint_ENDPOINT_EMBEDDINGS,
@@ -42,5 +42,7 @@ func TestClientsCannotControlAnEngine(t *testing.T) {
 		}
 		parseValidRequest(t, endpoint, `{"messages":[{"role":"user","content":[{"type":"text","text":"\"image_embeds\":1"}]}],"prompt":"hi","input":"hi","chat_template":null,`+
 			`"chat_template_kwargs":{"enable_thinking":true},"mm_processor_kwargs":{"size":{"longest_edge":9},"fps":2},"logits_processors":[],"kv_transfer_params":null,"vllm_xargs":{"a":1}}`)
+		const nullTensorTurn = `[{"role":"user","content":[{"type":"text","text":"a","image_embeds":null}]}]`
+		parseValidRequest(t, endpoint, `{"messages":`+nullTensorTurn+`,"input":`+nullTensorTurn+`,"prompt":"hi","kv_transfer_params":{},"ec_transfer_params":{ },"logits_processors":[ ]}`)
 	}
 }

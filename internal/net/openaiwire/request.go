@@ -99,16 +99,16 @@ func (i *integer) UnmarshalJSON(encoded []byte) error {
 	return err
 }
 
-// isSet is true for any JSON value but null, false and an empty string or array.
+// isSet is true for any JSON value but null, false and an empty string, array or object.
 type isSet bool
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (s *isSet) UnmarshalJSON(encoded []byte) error {
-	switch string(encoded) {
-	case "null", "false", `""`, "[]":
-		*s = false
+	switch encoded[0] {
+	case '[', '{':
+		*s = len(bytes.TrimSpace(encoded[1:])) > 1
 	default:
-		*s = true
+		*s = encoded[0] != 'n' && encoded[0] != 'f' && string(encoded) != `""`
 	}
 	return nil
 }
