@@ -62,8 +62,8 @@ func queryListeners(port int) ([]Listener, error) {
 			return nil, err
 		}
 		for _, response := range responses {
-			if response.ID.SourcePort == request.ID.SourcePort {
-				listeners = append(listeners, Listener{SocketID(response.Inode), response.ID.Source[:addressLength]})
+			if found := int(binary.BigEndian.Uint16(response.ID.SourcePort[:])); port == anyPort || found == port {
+				listeners = append(listeners, Listener{SocketID(response.Inode), response.ID.Source[:addressLength], found})
 			}
 		}
 	}
@@ -117,8 +117,8 @@ func readListeners(port int) ([]Listener, error) {
 	ipv6Sockets, _ := proc.NetTCP6() //nolint:staticcheck // As above. The file is absent if IPv6 is disabled.
 	var listeners []Listener
 	for _, socket := range append(sockets, ipv6Sockets...) {
-		if socket.St == tcpStateListen && socket.LocalPort == uint64(port) {
-			listeners = append(listeners, Listener{SocketID(socket.Inode), socket.LocalAddr})
+		if socket.St == tcpStateListen && (port == anyPort || socket.LocalPort == uint64(port)) {
+			listeners = append(listeners, Listener{SocketID(socket.Inode), socket.LocalAddr, int(socket.LocalPort)})
 		}
 	}
 	return listeners, nil

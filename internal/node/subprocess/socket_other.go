@@ -15,6 +15,9 @@ import (
 // ListListeners returns the sockets, of any process, that listen on the TCP port.
 // With SO_REUSEPORT there may be several.
 func ListListeners(port int) ([]Listener, error) {
+	if port == anyPort {
+		return runLsof("-iTCP", "-sTCP:LISTEN")
+	}
 	return runLsof(fmt.Sprint("-iTCP:", port), "-sTCP:LISTEN")
 }
 
@@ -44,8 +47,9 @@ func runLsof(selection ...string) ([]Listener, error) {
 			sockets = append(sockets, Listener{ID: SocketID(socket), Address: net.IPv4zero})
 		}
 		// The name of a socket that listens on every address is *:PORT.
-		if address, err := netip.ParseAddrPort(strings.TrimPrefix(field, "n")); err == nil && len(sockets) > 0 {
-			sockets[len(sockets)-1].Address = address.Addr().AsSlice()
+		if address, err := netip.ParseAddrPort(strings.Replace(strings.TrimPrefix(field, "n"), "*", "0.0.0.0", 1)); err == nil && len(sockets) > 0 {
+			last := &sockets[len(sockets)-1]
+			last.Address, last.Port = address.Addr().AsSlice(), int(address.Port())
 		}
 	}
 	return sockets, nil

@@ -19,6 +19,8 @@ const (
 	firstPort        = 11000
 	lastPort         = 11999
 	portAttemptCount = 100
+	// derivedPortOffset gives the port of SGLang's gRPC API.
+	derivedPortOffset = 10000
 )
 
 // errListenerQuery is a fault of the worker, such as a lack of descriptors, not of the server.
@@ -81,9 +83,39 @@ func (e portEndpoint) checkPrivate() error {
 	sockets, _ := subprocess.ListListeners(e.port) // listListeners reports the error, so the server does not become ready.
 	for _, socket := range sockets {
 		if !socket.Address.IsLoopback() {
-			return fmt.Errorf("the engine listens on %s, where other machines reach it without authentication: bind it only to 127.0.0.1, as with --host 127.0.0.1",
-				net.JoinHostPort(socket.Address.String(), strconv.Itoa(e.port)))
+			return newExposureError(socket)
 		}
+	}
+	return nil
+}
+
+func newExposureError(listener subprocess.Listener) error {
+	return fmt.Errorf("the engine listens on %s, where other machines reach it without authentication: bind it only to 127.0.0.1, as with --host 127.0.0.1", formatAddress(listener))
+}
+
+func formatAddress(listener subprocess.Listener) string {
+	return net.JoinHostPort(listener.Address.String(), strconv.Itoa(listener.Port))
+}
+
+// checkOtherListeners fails if other machines reach the ready server's second API. It only reports further
+// listeners that they reach, because PyTorch's rendezvous store and NCCL cannot be bound to loopback.
+func (s *server) checkOtherListeners() error {
+	listeners, err := s.process.ListListeners()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errListenerQuery, err)
+	}
+	var addresses []string
+	for _, listener := range listeners {
+		if listener.Address.IsLoopback() {
+			continue
+		}
+		if api, hasPort := s.endpoint.(portEndpoint); hasPort && listener.Port == api.port+derivedPortOffset {
+			return newExposureError(listener)
+		}
+		addresses = append(addresses, formatAddress(listener))
+	}
+	if len(addresses) > 0 {
+		s.logger.Warn("other machines reach further ports of the engine, so a firewall must admit only the worker's own port", "addresses", addresses)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package openai
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,8 +68,20 @@ func TestServerThatListensOnEveryAddressIsRefused(t *testing.T) {
 	}
 }
 
+func TestSecondPortOnEveryAddressIsRefusedOrReported(t *testing.T) {
+	_, err := newTestEngine(t, mockserver.GetCommand("--second-host=0.0.0.0", "--derive-port")...).Load(t.Context(), stageMockModel(t, "a"))
+	require.ErrorContains(t, err, "other machines reach it without authentication")
+	for host, isReported := range map[string]bool{"0.0.0.0": true, "127.0.0.1": false} {
+		var log strings.Builder
+		adapter := newTestEngine(t, mockserver.GetCommand("--second-host="+host)...)
+		adapter.logger = slog.New(slog.NewTextHandler(&log, nil))
+		loadInstance(t, adapter, stageMockModel(t, "a")).Close()
+		require.Equal(t, isReported, strings.Contains(log.String(), "other machines reach further ports"), host)
+	}
+}
+
 func TestPortAndSGLangsDerivedPortAreBelowTheEphemeralRange(t *testing.T) {
-	const derivedPortOffset, firstEphemeralPort = 10000, 32768
+	const firstEphemeralPort = 32768
 	for range 100 {
 		port, reservation, err := reservePort()
 		require.NoError(t, err)

@@ -64,7 +64,7 @@ func (s *server) bindEndpoint(ctx context.Context, candidate endpoint) error {
 		s.model.ContextLength = cmp.Or(s.model.ContextLength, model.ContextLength)
 	}
 	s.endpoint, s.dial, s.transport = candidate, candidate.dial, newTransport(candidate)
-	return nil
+	return s.checkOtherListeners()
 }
 
 func listModels(ctx context.Context, server endpoint) ([]modelEntry, error) {

@@ -94,6 +94,8 @@ func run(arguments []string) error {
 	flags.BoolVar(&s.lacksChatTemplate, "no-chat-template", false, "refuse chat requests")
 	host := flags.String("host", "127.0.0.1", "the address to listen on")
 	port := flags.Int("port", 0, "the port")
+	secondHost := flags.String("second-host", "", "the address of a second listener, which accepts nothing")
+	derivesPort := flags.Bool("derive-port", false, "give the second listener the port of SGLang's gRPC API")
 	loadDelay := flags.Duration("load-delay", 0, "the time before the server listens")
 	tokenSuffix := flags.String("token-suffix", "", "text after each token")
 	if err := flags.Parse(arguments); err != nil {
@@ -105,6 +107,17 @@ func run(arguments []string) error {
 	}
 	s.token = string(token) + *tokenSuffix
 	time.Sleep(*loadDelay)
+	if *secondHost != "" {
+		secondPort := 0
+		if *derivesPort {
+			secondPort = *port + 10000
+		}
+		second, err := listen(*secondHost, secondPort)
+		if err != nil {
+			return err
+		}
+		defer second.Close()
+	}
 	listener, err := listen(*host, *port)
 	if err != nil {
 		return err
