@@ -78,7 +78,7 @@ func (d *engineDriver) reachGoal(ctx context.Context, goal lifecycle.Goal, prepa
 	}
 }
 
-// beginOperation runs a start, a swap or a reference's operation in a goroutine. prepared is nil only for an ActionStart.
+// beginOperation runs an action that ends with a result in a goroutine. prepared is not nil for a swap or a reference's operation.
 func (d *engineDriver) beginOperation(ctx context.Context, effect lifecycle.Effect, prepared *preparation) {
 	handle, delay := d.handles[effect.Engine], time.Duration(0)
 	if handle == nil {

@@ -41,12 +41,15 @@ func newEngineHandle(ctx context.Context, id lifecycle.EngineID) *engineHandle {
 	return handle
 }
 
-// engineProcess is the adapter's view of a process. It has an instance or a reference, or neither after an error.
+// engineProcess is the adapter's view of a process. It has an instance, a sleeper or a reference, or none after an error.
 type engineProcess struct {
 	inspection engine.Inspection
 	// scope is that of the lifecycle.Engine.
-	scope    *controlv1.SwapScope
-	instance engine.Instance
+	scope *controlv1.SwapScope
+	// fingerprint is the complete one of the latest start or swap, or nil.
+	fingerprint *controlv1.Fingerprint
+	instance    engine.Instance
+	sleeper     engine.Sleeper
 	// monitor owns instance from its offer onward. It is nil for an engine that cannot hang.
 	monitor   *health.Monitor
 	reference engine.Reference
@@ -63,6 +66,8 @@ func (p *engineProcess) getFailures() <-chan error {
 		return p.monitor.Failed()
 	case p.instance != nil:
 		return p.instance.Failed()
+	case p.sleeper != nil:
+		return p.sleeper.Failed()
 	case p.reference != nil:
 		return p.reference.Failed()
 	default:
@@ -83,8 +88,10 @@ func (p *engineProcess) close() {
 		p.monitor.Close()
 	case p.instance != nil:
 		p.instance.Close()
+	case p.sleeper != nil:
+		p.sleeper.Close()
 	case p.reference != nil:
 		p.reference.Close()
 	}
-	*p = engineProcess{inspection: p.inspection, scope: p.scope}
+	*p = engineProcess{inspection: p.inspection, scope: p.scope, fingerprint: p.fingerprint}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
@@ -13,14 +14,15 @@ import (
 // engineView is one pass of the reconciler, from which the worker reports its engines.
 type engineView struct {
 	// desired includes lostBans.
-	desired     *controlv1.DesiredState
-	lostBans    []*controlv1.SwapBan
-	isReference bool
-	plan        plan
-	prepared    preparations
-	machine     *lifecycle.Machine
-	driver      *engineDriver
-	history     *loadHistory
+	desired         *controlv1.DesiredState
+	lostBans        []*controlv1.SwapBan
+	isReference     bool
+	plan            plan
+	prepared        preparations
+	machine         *lifecycle.Machine
+	driver          *engineDriver
+	history         *loadHistory
+	hostMemoryLimit units.Bytes
 	// checkedDigests has the versions whose checks are running.
 	checkedDigests []core.Digest
 	// earlierAttempts have ended, and are reported until the next one begins.
@@ -34,6 +36,7 @@ func (v engineView) describeVersion(version *controlv1.WorkerVersion) (problem e
 	version.State, problem = v.getState(digest, bound, cmp.Or(v.machine.GetAttempt(digest).Failure, earlier.Failure))
 	version.Draining, version.IsChecking = bound.AcceptsStreams() && !controlapi.IsReady(version), slices.Contains(v.checkedDigests, digest)
 	version.LoadId, version.AwaitsRetry = bound.Load.GetId(), earlier.Failure != nil && !earlier.IsWrongAnswer
+	version.IsAsleep = v.machine.FindSleeper(digest).State == lifecycle.StateAsleep
 	if controlapi.HasCompleteCopy(version) && !controlapi.IsReady(version) && !v.isReference {
 		version.LoadForecast = v.forecastLoad(digest)
 	}

@@ -22,8 +22,16 @@ func (v engineView) forecastLoad(digest core.Digest) *controlv1.LoadForecast {
 	if target == nil {
 		return nil
 	}
+	return v.addSleepForecast(v.forecastMethod(digest, target), target.Inspection, digest, findVersionSize(v.desired, digest))
+}
+
+// forecastMethod omits the sleep of the engine that the version replaces.
+func (v engineView) forecastMethod(digest core.Digest, target *preparation) *controlv1.LoadForecast {
 	source, hasSource := v.findSource(digest)
 	switch cause := v.machine.GetAttempt(digest).RestartCause; {
+	case v.wakes(digest):
+		_, wakeDuration := v.history.getSleepDurations()
+		return &controlv1.LoadForecast{Wakes: true, Duration: encodeDuration(wakeDuration)}
 	case cause != nil:
 		return v.forecastStart(controlapi.EncodeError(cause))
 	case hasSource:
@@ -35,7 +43,7 @@ func (v engineView) forecastLoad(digest core.Digest) *controlv1.LoadForecast {
 	case !v.machine.FindBoundEngine(digest).IsBound() && v.fitsBesideOthers(findVersionSize(v.desired, digest)):
 		return v.forecastStart(cmp.Or(target.NoSwapReason, secondEngineReason))
 	default:
-		return v.forecastStart(cmp.Or(target.NoSwapReason, "no engine is running"))
+		return v.forecastStart(cmp.Or(target.NoSwapReason, "no engine is awake"))
 	}
 }
 
@@ -68,13 +76,13 @@ func (v engineView) forecastNextRelease() *controlv1.LoadForecast {
 	}
 	inspection := v.driver.handles[source.ID].inspection
 	if v.fitsBesideOthers(0) {
-		return v.forecastStart(cmp.Or(inspection.NoSwapReason, secondEngineReason))
+		return v.addSleepForecast(v.forecastStart(cmp.Or(inspection.NoSwapReason, secondEngineReason)), inspection, core.Digest{}, source.SizeBytes)
 	}
 	forecast := v.forecastSwap(source, inspection, nil)
 	if prepared := v.prepared[current]; forecast.GetSwaps() && prepared != nil && !prepared.canBeLocked {
 		forecast.HostMemoryProblem = prepared.lockProblem
 	}
-	return forecast
+	return v.addSleepForecast(forecast, inspection, core.Digest{}, source.SizeBytes)
 }
 
 // forecastSwap returns how source changes to the version with target and digest, which is nil for a future one.
@@ -87,7 +95,7 @@ func (v engineView) forecastSwap(source lifecycle.Engine, target engine.Inspecti
 		return v.forecastStart(reason)
 	}
 	duration := cmp.Or(v.history.getRecord(target).swapDuration, controlapi.FindScopeRecord(v.desired, source.Scope).GetSwapDuration().AsDuration())
-	return &controlv1.LoadForecast{Swaps: true, Scope: source.Scope, Duration: encodeDuration(duration), StartDuration: encodeDuration(v.history.getStartDuration())}
+	return &controlv1.LoadForecast{Swaps: true, Scope: source.Scope, Duration: encodeDuration(duration)}
 }
 
 func (v engineView) forecastStart(reason string) *controlv1.LoadForecast {

@@ -31,9 +31,14 @@ type loader struct {
 	logger  *slog.Logger
 }
 
-func (l *loader) runOperation(ctx context.Context, action lifecycle.Action, process *engineProcess, weights *store.Version, prepared *preparation) lifecycle.Result {
+func (l *loader) runOperation(ctx context.Context, action lifecycle.Action, process *engineProcess, weights *store.Version, prepared *preparation) (result lifecycle.Result) {
 	defer weights.PinDirectory()()
+	defer func() { result.CanSleep = process.canSleep() }()
 	switch action {
+	case lifecycle.ActionSleep:
+		return lifecycle.Result{Err: l.sleepEngine(ctx, process)}
+	case lifecycle.ActionWake:
+		return lifecycle.Result{Err: l.wakeEngine(ctx, process)}
 	case lifecycle.ActionSwap:
 		return l.swapEngine(ctx, process, weights, prepared)
 	case lifecycle.ActionStartReference:
@@ -78,14 +83,18 @@ func (l *loader) startEngine(ctx context.Context, process *engineProcess, weight
 	l.metrics.loads.WithLabelValues("start").Inc()
 	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
 	if process.inspection.NoSwapReason != "" || l.history.getRecord(process.inspection).crashReason != "" {
+		if err := l.fingerprintForWakes(ctx, process, weights); err != nil {
+			return lifecycle.Result{Err: err}
+		}
 		return result
 	}
 	process.scope, result.Fingerprint, err = l.describeProcess(ctx, instance.(engine.Swappable), process.inspection)
 	if result.Scope = process.scope; err == nil || ctx.Err() != nil {
+		process.fingerprint = result.Fingerprint
 		return result
 	}
 	l.logger.Warn("a call for swaps has failed", "digest", digest, "error", err)
-	if l.probeStart(ctx, instance, weights) == nil || ctx.Err() != nil {
+	if l.probeStart(ctx, instance, weights) == nil && l.fingerprintForWakes(ctx, process, weights) == nil || ctx.Err() != nil {
 		return result
 	}
 	l.logger.Error("the engine has failed during a call for swaps, so it restarts without them", "digest", digest)
@@ -107,18 +116,23 @@ func startLoadTimer(ctx context.Context, weights *store.Version) (getDuration fu
 }
 
 func (l *loader) probeStart(ctx context.Context, instance engine.Instance, weights *store.Version) error {
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
+	defer cancel()
+	var chatProbe errgroup.Group
+	chatProbe.Go(func() error { return l.probeTemplate(ctx, instance, weights) })
+	return cmp.Or(engine.Probe(ctx, instance, l.config.Engine.ProbePrompt), chatProbe.Wait())
+}
+
+// probeTemplate sends a chat, unless weights are those of a base model.
+func (l *loader) probeTemplate(ctx context.Context, instance engine.Instance, weights *store.Version) error {
 	settings, err := engine.ReadRelease(weights)
-	if err != nil {
+	// A base model may have been committed before release files existed.
+	if err != nil || settings.IsBaseModel || !l.desired.isCandidate(weights.Manifest().Digest()) && !settings.HasFile() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
 	defer cancel()
-	var chatProbe errgroup.Group
-	// A base model may have been committed before release files existed.
-	if !settings.IsBaseModel && (l.desired.isCandidate(weights.Manifest().Digest()) || settings.HasFile()) {
-		chatProbe.Go(func() error { return engine.ProbeChat(ctx, instance, l.config.Engine.ProbePrompt) })
-	}
-	return cmp.Or(engine.Probe(ctx, instance, l.config.Engine.ProbePrompt), chatProbe.Wait())
+	return engine.ProbeChat(ctx, instance, l.config.Engine.ProbePrompt)
 }
 
 // describeProcess returns the scope and the fingerprint of a new process, or neither. If only the logprobs fail, it
@@ -141,8 +155,13 @@ func (l *loader) describeProcess(ctx context.Context, process engine.Fingerprint
 	return &controlv1.SwapScope{Profile: profile[:], Platform: platform}, fingerprint, err
 }
 
+// fingerprintSource is an engine.Fingerprinter or an engine.Sleepable.
+type fingerprintSource interface {
+	TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error)
+}
+
 // takeFingerprint may return the digests with an error.
-func (l *loader) takeFingerprint(ctx context.Context, process engine.Fingerprinter) (*controlv1.Fingerprint, error) {
+func (l *loader) takeFingerprint(ctx context.Context, process fingerprintSource) (*controlv1.Fingerprint, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
 	defer cancel()
 	fingerprint, err := process.TakeFingerprint(ctx)

@@ -9,10 +9,10 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-// loadHistory is what the worker has learned from its engines: whether they can swap, and how long their loads take.
+// loadHistory is what the worker has learned from its engines: whether they can swap and sleep, and how long their loads take.
 type loadHistory struct {
-	mutex         sync.Mutex
-	startDuration time.Duration
+	mutex                                      sync.Mutex
+	startDuration, sleepDuration, wakeDuration time.Duration
 	// engines is keyed by the profile's digest.
 	engines map[core.Digest]engineRecord
 }
@@ -23,6 +23,8 @@ type engineRecord struct {
 	// crashReason is the error of a call for swaps that has broken an engine, or "". No engine gets such a call again.
 	crashReason  string
 	swapDuration time.Duration
+	// noSleepReason is why an engine that should sleep has no fingerprint. No engine is asked for one again.
+	noSleepReason string
 }
 
 func (h *loadHistory) getRecord(inspection engine.Inspection) engineRecord {
@@ -52,6 +54,30 @@ func (h *loadHistory) getStartDuration() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.startDuration
+}
+
+func (h *loadHistory) recordSleep(duration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.sleepDuration = max(duration, time.Millisecond)
+}
+
+func (h *loadHistory) recordWake(duration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.wakeDuration = max(duration, time.Millisecond)
+}
+
+// getSleepDurations returns zeros before the first sleep. Until the first wake it estimates that by the sleep, which copies the same bytes.
+func (h *loadHistory) getSleepDurations() (sleepDuration, wakeDuration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.sleepDuration, cmp.Or(h.wakeDuration, h.sleepDuration)
+}
+
+// getNoSleepReason returns why no engine of inspection can sleep on this worker, or "".
+func (h *loadHistory) getNoSleepReason(inspection engine.Inspection) string {
+	return cmp.Or(inspection.NoSleepReason, h.getRecord(inspection).noSleepReason)
 }
 
 // getNoSwapReason returns why no engine of inspection can swap on this worker, or "".

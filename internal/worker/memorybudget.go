@@ -17,12 +17,14 @@ import (
 // one keeps its memory for longer only during its write-back or a load, and the new one then uses the disk.
 const displacementTimeout = 2 * time.Second
 
-// memoryBudget divides host_memory_limit among the store's memory copies and the files that are locked in the page cache.
+// memoryBudget divides host_memory_limit among the engines' copies, the store's memory copies and the files that are locked in the page cache.
 type memoryBudget struct {
 	versions *store.Store
 	// bytes has the capacity limit.
 	limit units.Bytes
 	bytes *semaphore.Weighted
+	// engineBytes is what sleeping and woken engines hold, which has precedence. It is owned by the reconciler's goroutine.
+	engineBytes int64
 	// fitting is the last result of selectVersions.
 	fitting atomic.Pointer[map[core.Digest]bool]
 }
@@ -36,7 +38,7 @@ func newMemoryBudget(versions *store.Store, limit units.Bytes) *memoryBudget {
 
 // selectVersions returns the set of digests that fit, where earlier ones have precedence. It releases the memory copies of all other versions.
 func (b *memoryBudget) selectVersions(digests []core.Digest, getSize func(core.Digest) int64) map[core.Digest]bool {
-	fitting, spareBytes := map[core.Digest]bool{}, int64(b.limit)
+	fitting, spareBytes := map[core.Digest]bool{}, int64(b.limit)-b.engineBytes
 	for _, digest := range digests {
 		if sizeBytes := getSize(digest); sizeBytes <= spareBytes {
 			fitting[digest], spareBytes = true, spareBytes-sizeBytes

@@ -1,28 +1,32 @@
 package worker
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
 
 type metrics struct {
-	openStreams      prometheus.Gauge
-	endedStreams     *prometheus.CounterVec
-	slotWaits        prometheus.Counter
-	tokens           prometheus.Counter
-	promptTokens     prometheus.Counter
-	cachedTokens     prometheus.Counter
-	versions         *prometheus.GaugeVec
-	residentVersions prometheus.Gauge
-	loads            *prometheus.CounterVec
-	failedSwaps      prometheus.Counter
-	engineFailures   prometheus.Counter
-	engineStalled    prometheus.Gauge
-	highestEpoch     prometheus.Gauge
+	openStreams                  prometheus.Gauge
+	endedStreams                 *prometheus.CounterVec
+	slotWaits                    prometheus.Counter
+	tokens                       prometheus.Counter
+	promptTokens                 prometheus.Counter
+	cachedTokens                 prometheus.Counter
+	versions                     *prometheus.GaugeVec
+	residentVersions             prometheus.Gauge
+	sleepingEngines, sleepFailed prometheus.Gauge
+	loads                        *prometheus.CounterVec
+	failedSwaps                  prometheus.Counter
+	engineFailures               prometheus.Counter
+	engineStalled                prometheus.Gauge
+	highestEpoch                 prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer, slotCount int) *metrics {
@@ -37,7 +41,9 @@ func newMetrics(registry prometheus.Registerer, slotCount int) *metrics {
 		cachedTokens:     factory.NewCounter(prometheus.CounterOpts{Name: "cached_prompt_tokens_total", Help: "Prompt tokens found in the prefix cache."}),
 		versions:         factory.NewGaugeVec(prometheus.GaugeOpts{Name: "versions", Help: "Current, previous and target versions in each state."}, []string{"state"}),
 		residentVersions: factory.NewGauge(prometheus.GaugeOpts{Name: "resident_versions", Help: "Versions that are loading, loaded or draining."}),
-		loads:            factory.NewCounterVec(prometheus.CounterOpts{Name: "loads_total", Help: "Completed starts of an engine, and swaps of its weights."}, []string{"method"}),
+		sleepingEngines:  factory.NewGauge(prometheus.GaugeOpts{Name: "sleeping_engines", Help: "Engines that are asleep."}),
+		sleepFailed:      factory.NewGauge(prometheus.GaugeOpts{Name: "sleep_failed", Help: "1 once a sleep or a wake has failed, after which no engine sleeps, otherwise 0."}),
+		loads:            factory.NewCounterVec(prometheus.CounterOpts{Name: "loads_total", Help: "Completed starts and wakes of an engine, and swaps of its weights."}, []string{"method"}),
 		failedSwaps:      factory.NewCounter(prometheus.CounterOpts{Name: "failed_swaps_total", Help: "Swaps that ended in a restart."}),
 		engineFailures:   factory.NewCounter(prometheus.CounterOpts{Name: "engine_failures_total", Help: "Failed loads, failed probes and engine crashes."}),
 		engineStalled:    factory.NewGauge(prometheus.GaugeOpts{Name: "engine_stalled", Help: "1 while an engine produces no output or fails its probes, otherwise 0."}),
@@ -66,6 +72,16 @@ func (m *metrics) setVersions(report *controlv1.WorkerReport) {
 	}
 	for state := controlv1.VersionState_VERSION_STATE_FAILED; state <= controlv1.VersionState_VERSION_STATE_READY; state++ {
 		m.versions.WithLabelValues(controlapi.FormatEnum(state)).Set(float64(counts[state]))
+	}
+}
+
+func (m *metrics) setEngines(machine *lifecycle.Machine) {
+	engines := machine.ListEngines()
+	awakeCount := len(slices.DeleteFunc(slices.Clone(engines), func(engine lifecycle.Engine) bool { return engine.State == lifecycle.StateAsleep }))
+	m.residentVersions.Set(float64(awakeCount))
+	m.sleepingEngines.Set(float64(len(engines) - awakeCount))
+	if machine.GetSleepFailure() != nil {
+		m.sleepFailed.Set(1)
 	}
 }
 

@@ -28,7 +28,7 @@ type plan struct {
 func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Config, isLoaded func(core.Digest) bool, prepared preparations) plan {
 	result := plan{rejected: map[core.Digest]error{}}
 	previous, assigned := desired.GetPrevious(), controlapi.FindAssignment(desired, name)
-	isRetained := config.ResidentVersionLimit > 1 && previous != nil && assigned == previous && isLoaded(controlapi.GetDigest(previous))
+	isRetained := config.getResidentVersionLimit() > 1 && previous != nil && assigned == previous && isLoaded(controlapi.GetDigest(previous))
 	var candidates []*controlv1.Version
 	for _, version := range listByUrgency(desired, isRetained) {
 		digest := controlapi.GetDigest(version)
@@ -42,7 +42,7 @@ func computePlan(desired *controlv1.DesiredState, name core.NodeName, config Con
 			result.rejected[digest] = fmt.Errorf("version %s has %v, above memory_limit %v", version.Name, units.Bytes(version.SizeBytes), config.MemoryLimit)
 		}
 	}
-	result.singleResident = config.ResidentVersionLimit == 1 ||
+	result.singleResident = config.getResidentVersionLimit() == 1 ||
 		len(candidates) > 1 && !config.canHold(2, candidates[0].SizeBytes+candidates[1].SizeBytes)
 
 	candidates = slices.DeleteFunc(candidates, func(version *controlv1.Version) bool {
@@ -87,6 +87,21 @@ func (p plan) listFetched() []core.Digest {
 	return slices.DeleteFunc(slices.Clone(p.named), func(digest core.Digest) bool { return p.rejected[digest] != nil })
 }
 
+// listRetainable returns the versions whose engines may be asleep: the most urgent ones that fit in hostMemoryLimit, if they include the resident one.
+// An old engine therefore stays until a later rollout needs its memory.
+func (p plan) listRetainable(desired *controlv1.DesiredState, hostMemoryLimit units.Bytes) (retainable []core.Digest) {
+	var totalBytes int64
+	for _, digest := range p.listFetched() {
+		if totalBytes += findVersionSize(desired, digest); totalBytes <= int64(hostMemoryLimit) {
+			retainable = append(retainable, digest)
+		}
+	}
+	if !p.singleResident || len(p.resident) == 0 || !slices.Contains(retainable, p.resident[0]) {
+		return nil
+	}
+	return retainable
+}
+
 // listByLockPriority returns the fetched digests, first the one that a swap may need soonest.
 func (p plan) listByLockPriority(desired *controlv1.DesiredState, isLoaded func(core.Digest) bool) []core.Digest {
 	order := []core.Digest{controlapi.GetDigest(desired.GetTarget()), controlapi.GetDigest(desired.GetCurrent()), controlapi.GetDigest(desired.GetPrevious())}
@@ -115,7 +130,15 @@ func findVersionSize(desired *controlv1.DesiredState, digest core.Digest) int64 
 	return 0
 }
 
+// getResidentVersionLimit is 1 for a fake engine that sleeps, because each of its processes fills the device.
+func (c Config) getResidentVersionLimit() int {
+	if c.Engine.Type == EngineFake && c.Engine.Fake.CanSleep() {
+		return 1
+	}
+	return c.ResidentVersionLimit
+}
+
 // canHold reports whether versionCount versions of totalBytes fit in memory.
 func (c Config) canHold(versionCount int, totalBytes int64) bool {
-	return versionCount <= c.ResidentVersionLimit && (c.MemoryLimit == 0 || totalBytes <= int64(c.MemoryLimit))
+	return versionCount <= c.getResidentVersionLimit() && (c.MemoryLimit == 0 || totalBytes <= int64(c.MemoryLimit))
 }

@@ -66,12 +66,14 @@ func (r *reconciler) reconcile(ctx context.Context) (isStaging bool) {
 	// The write comes last, so that a slow disk does not delay the stop of a rejected engine.
 	defer r.bans.recordBans(desired)
 	r.driver.deliverEvents()
+	r.bans.migrateBans(r.preparer.getResults())
 	view := engineView{
 		desired: r.bans.restoreBans(desired), lostBans: r.bans.listLostBans(desired), isReference: controlapi.IsReference(desired, r.name),
-		machine: r.machine, driver: r.driver, history: r.loader.history,
+		machine: r.machine, driver: r.driver, history: r.loader.history, hostMemoryLimit: r.preparer.memory.limit,
 	}
 	view.prepared = r.listPrepared(view.desired)
 	view.plan = computePlan(desired, r.name, r.config, r.isLoaded, view.prepared)
+	r.preparer.memory.engineBytes = r.sumHostCopies()
 	r.preparer.setVersions(ctx, view.plan.listByLockPriority(desired, r.isLoaded), func(digest core.Digest) int64 { return findVersionSize(desired, digest) })
 	r.driver.reachGoal(ctx, r.buildGoal(view), view.prepared)
 	view.checkedDigests = r.loader.checks.cancelUnneeded(view.plan.resident)
@@ -89,12 +91,22 @@ func (r *reconciler) isLoaded(digest core.Digest) bool {
 	return r.machine.FindBoundEngine(digest).IsLoaded()
 }
 
+// sumHostCopies returns the bytes of host memory that engines have taken for their sleeps.
+func (r *reconciler) sumHostCopies() (totalBytes int64) {
+	for _, engine := range r.machine.ListEngines() {
+		if engine.HasHostCopy {
+			totalBytes += engine.SizeBytes
+		}
+	}
+	return totalBytes
+}
+
 // listPrepared counts a version that may come by a swap only once its files are verified, and not while a block awaits its repair.
 func (r *reconciler) listPrepared(desired *controlv1.DesiredState) preparations {
 	prepared := r.preparer.getResults()
 	maps.DeleteFunc(prepared, func(digest core.Digest, result *preparation) bool {
 		isVerified := result.isVerified && r.stager.isComplete(digest)
-		return result.failure == nil && !isVerified && !r.machine.FindBoundEngine(digest).IsBound() &&
+		return result.failure == nil && !isVerified && !r.machine.FindBoundEngine(digest).IsBound() && !r.machine.FindSleeper(digest).IsSleeper() &&
 			lifecycle.PermitsSwap(desired, r.loader.history.getSwapProfile(result.Inspection), digest)
 	})
 	return prepared
@@ -102,6 +114,7 @@ func (r *reconciler) listPrepared(desired *controlv1.DesiredState) preparations 
 
 func (r *reconciler) buildGoal(view engineView) lifecycle.Goal {
 	goal := lifecycle.Goal{Desired: view.desired, Planned: view.plan.resident, Versions: map[core.Digest]lifecycle.Version{}}
+	goal.Retainable = view.plan.listRetainable(view.desired, view.hostMemoryLimit)
 	for _, digest := range view.plan.listFetched() {
 		version := lifecycle.Version{
 			SizeBytes: findVersionSize(view.desired, digest), IsRehashing: r.stager.isRehashing(digest),

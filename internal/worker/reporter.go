@@ -37,7 +37,7 @@ type reporter struct {
 
 func (r *reporter) publishStatus(view engineView) *workerv1.Status {
 	status := r.buildStatus(view)
-	r.metrics.residentVersions.Set(float64(len(view.machine.ListEngines())))
+	r.metrics.setEngines(view.machine)
 	r.gate.recordChanges(status.Report)
 	r.routers.publishStatus(status)
 	r.metrics.setVersions(status.Report)

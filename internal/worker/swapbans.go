@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 
@@ -67,16 +68,31 @@ func (b *swapBans) restoreBans(desired *controlv1.DesiredState) *controlv1.Desir
 // recordBans stores the new bans of desired.
 func (b *swapBans) recordBans(desired *controlv1.DesiredState) {
 	for _, record := range desired.GetReferenceTable() {
-		isStored := func(verdict *controlv1.SwapVerdict) bool {
-			return controlapi.IsSameScope(verdict.GetScope(), record.GetScope())
+		if record.GetBanReason() != "" {
+			b.addBan(record.GetScope(), record.GetBanReason())
 		}
-		if record.GetBanReason() == "" || slices.ContainsFunc(b.verdicts, isStored) {
-			continue
+	}
+}
+
+// migrateBans applies to each profile of prepared the bans that were stored while a profile included the chat template and the generation defaults.
+func (b *swapBans) migrateBans(prepared preparations) {
+	for _, result := range prepared {
+		digest, fullDigest := result.Profile.Digest(), result.Profile.FullDigest()
+		for _, verdict := range b.verdicts {
+			if bytes.Equal(verdict.GetScope().GetProfile(), fullDigest[:]) {
+				b.addBan(&controlv1.SwapScope{Profile: digest[:], Platform: verdict.GetScope().GetPlatform()}, verdict.GetReason())
+			}
 		}
-		b.verdicts = append(b.verdicts, &controlv1.SwapVerdict{Scope: record.GetScope(), Result: controlv1.SwapVerdict_RESULT_MISMATCHED, Reason: record.GetBanReason()})
-		if err := b.writeFile(); err != nil {
-			b.logger.Warn("cannot store the bans of swaps", "path", b.path, "error", err)
-		}
+	}
+}
+
+func (b *swapBans) addBan(scope *controlv1.SwapScope, reason string) {
+	if slices.ContainsFunc(b.verdicts, func(verdict *controlv1.SwapVerdict) bool { return controlapi.IsSameScope(verdict.GetScope(), scope) }) {
+		return
+	}
+	b.verdicts = append(b.verdicts, &controlv1.SwapVerdict{Scope: scope, Result: controlv1.SwapVerdict_RESULT_MISMATCHED, Reason: reason})
+	if err := b.writeFile(); err != nil {
+		b.logger.Warn("cannot store the bans of swaps", "path", b.path, "error", err)
 	}
 }
 

@@ -27,8 +27,23 @@ func (l *loader) swapEngine(ctx context.Context, process *engineProcess, weights
 	l.history.updateRecord(prepared.Inspection, func(record *engineRecord) { record.swapDuration = duration })
 	l.metrics.loads.WithLabelValues("swap").Inc()
 	l.logger.Info("engine swapped", "digest", weights.Manifest().Digest(), "seconds", duration.Seconds())
-	_, result := l.checks.runChecks(ctx, process.instance, weights)
+	keepsDefaults := process.inspection.Profile.HasSameDefaults(prepared.Profile)
+	process.inspection, process.fingerprint = prepared.Inspection, fingerprint
+	result := l.validateSwap(ctx, process.instance, weights, keepsDefaults)
 	result.Fingerprint, result.Duration = fingerprint, duration
+	return result
+}
+
+// validateSwap returns only Err and Fault. A template that rejects every chat is the release's fault.
+func (l *loader) validateSwap(ctx context.Context, instance engine.Instance, weights *store.Version, keepsDefaults bool) lifecycle.Result {
+	if !keepsDefaults {
+		if err := l.probeTemplate(ctx, instance, weights); errors.As(err, new(engine.WrongAnswerError)) {
+			return lifecycle.Result{Err: err, Fault: lifecycle.FaultRelease}
+		} else if err != nil {
+			return lifecycle.Result{Err: err}
+		}
+	}
+	_, result := l.checks.runChecks(ctx, instance, weights)
 	return result
 }
 
@@ -57,7 +72,7 @@ func (l *loader) replaceWeights(ctx context.Context, process *engineProcess, wei
 	if judgment, reason := controlapi.JudgeLoad(l.desired.getLatest(), l.name, load, nil, false); judgment == controlapi.JudgmentReject {
 		return fingerprint, errors.New(reason)
 	}
-	// A swap keeps the tokenizer and the template, so the probe needs neither text nor a chat.
+	// A swap keeps the tokenizer, so the probe needs no text.
 	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
 	defer cancel()
 	if err := engine.ProbeOneStep(ctx, swapped); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
@@ -32,8 +33,10 @@ func checkEmpty(directory string) error {
 func buildTopology(plan scenario.Scenario) topology.Topology {
 	model := plan.Model
 	worker := yamlfile.Settings{}.With("engine.fake.load_delay", model.LoadDelay)
-	if model.SwapDelay != nil {
-		worker = worker.With("engine.fake.swap_delay", *model.SwapDelay)
+	for key, delay := range map[string]*time.Duration{"swap_delay": model.SwapDelay, "sleep_delay": model.SleepDelay, "wake_delay": model.WakeDelay} {
+		if delay != nil {
+			worker = worker.With("engine.fake."+key, *delay)
+		}
 	}
 	for key, value := range map[string]int{
 		"disk_quota":             int(model.DiskQuota),

@@ -43,6 +43,9 @@ type Model struct {
 	LoadDelay time.Duration `yaml:"load_delay"`
 	// SwapDelay replaces LoadDelay for a version of a running engine's profile. Nil means no swaps.
 	SwapDelay *time.Duration `yaml:"swap_delay,omitempty"`
+	// SleepDelay and WakeDelay are set together. Nil means that engines cannot sleep.
+	SleepDelay *time.Duration `yaml:"sleep_delay,omitempty"`
+	WakeDelay  *time.Duration `yaml:"wake_delay,omitempty"`
 	// DiskQuota is the size of each worker's disk; 0 means the host's disk.
 	DiskQuota units.Bytes `yaml:"disk_quota"`
 	// RetainedVersionCount and ResidentVersionLimit replace the workers' limits

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 // maxEntryCount limits the steps, the windows and the versions of a scenario.
@@ -54,6 +55,9 @@ func (m Model) validate() error {
 	}
 	if m.LoadDelay < 0 || m.SwapDelay != nil && *m.SwapDelay < 0 || m.RetainedVersionCount < 0 || m.ResidentVersionLimit < 0 {
 		return errors.New("load_delay, swap_delay, retained_versions and resident_version_limit must not be negative")
+	}
+	if err := fake.ValidateSleepDelays(m.SleepDelay, m.WakeDelay); err != nil {
+		return err
 	}
 	for index, version := range m.Versions {
 		if err := version.validate(Model{IsBF16: m.IsBF16, Versions: m.Versions[:index]}); err != nil {

@@ -17,8 +17,10 @@ type Attempt struct {
 	// RestartCause is why the next load must be a start although an engine could swap, or nil.
 	RestartCause error
 
-	retryDelay time.Duration
-	retryAt    time.Time
+	// hasFailedToStart means that a start has failed since the latest successful load.
+	hasFailedToStart bool
+	retryDelay       time.Duration
+	retryAt          time.Time
 }
 
 func (a *Attempt) recordFailure(now time.Time, failure error, fault Fault) {

@@ -2,9 +2,11 @@
 // clock: a goal and the results of operations go in, and the next operations come out.
 //
 //	starting ─┬─> confirming ──> serving <──> draining
-//	swapping ─┘       │                          │
-//	    ^             v                          │
-//	    └─────────── idle <──────────────────────┘
+//	swapping ─┤       │                          │
+//	waking   ─┘       └───────> idle <───────────┘
+//
+//	idle ──> swapping
+//	idle ──> falling asleep ──> asleep ──> waking
 //
 //	starting reference ──> reference <──> loading reference
 //

@@ -21,7 +21,11 @@ const (
 	// StateDraining still accepts streams, because routers learn of a drain later.
 	StateDraining State = "draining"
 	// StateIdle is a running process that cannot serve before a swap.
-	StateIdle              State = "idle"
+	StateIdle State = "idle"
+	// StateFallingAsleep and StateAsleep hold a validated version, which needs only a wake to serve. The engine gets no request.
+	StateFallingAsleep     State = "falling asleep"
+	StateAsleep            State = "asleep"
+	StateWaking            State = "waking"
 	StateStopping          State = "stopping"
 	StateStartingReference State = "starting reference"
 	StateReference         State = "reference"
@@ -37,7 +41,7 @@ type Engine struct {
 	State State
 	// Since is when the engine entered State.
 	Since time.Time
-	// Version is what the engine holds or loads, or last did. It occupies SizeBytes in every state.
+	// Version is what the engine holds or loads, or last did. It occupies SizeBytes of device memory unless hasFreedDevice.
 	Version   core.Digest
 	SizeBytes int64
 	// Scope is nil until the start has ended, and for an engine that cannot swap. It never changes afterward.
@@ -45,6 +49,14 @@ type Engine struct {
 	// Load is the start or the swap that has put Version in the engine. It is nil during either, and
 	// for an engine without a Scope.
 	Load *controlv1.EngineLoad
+	// CanSleep is that of the latest start or swap.
+	CanSleep bool
+	// HasHostCopy means that the engine has begun a sleep. It keeps SizeBytes of host memory after a wake too.
+	HasHostCopy bool
+	// hasFreedDevice lasts from the end of a sleep until the beginning of a wake, or the exit.
+	hasFreedDevice bool
+	// isValidated means that the latest start or swap has passed its checks. wasOffered means that it has served.
+	isValidated, wasOffered bool
 	// profile is that of the version for which the engine was started. For a serving engine it is zero until that version is prepared.
 	profile core.Digest
 	// wrongAnswer is the failed check of the latest load, or nil. It keeps a confirming engine from serving.
@@ -60,7 +72,12 @@ func (e Engine) AcceptsStreams() bool { return e.isIn(StateServing, StateDrainin
 func (e Engine) IsLoaded() bool { return e.AcceptsStreams() || e.State == StateConfirming }
 
 // IsBound reports whether the engine has loaded its Version for clients, or is doing so. A version has at most one such engine.
-func (e Engine) IsBound() bool { return e.IsLoaded() || e.isIn(StateStarting, StateSwapping) }
+func (e Engine) IsBound() bool {
+	return e.IsLoaded() || e.isIn(StateStarting, StateSwapping, StateWaking)
+}
+
+// IsSleeper reports whether the engine is falling asleep or asleep. A version has at most one such engine, and then no bound one.
+func (e Engine) IsSleeper() bool { return e.isIn(StateFallingAsleep, StateAsleep) }
 
 // IsReference reports whether the engine is a reference that has not been stopped.
 func (e Engine) IsReference() bool {
@@ -72,11 +89,14 @@ func (e Engine) isIn(states ...State) bool { return slices.Contains(states, e.St
 // Action is the kind of an Effect.
 type Action string
 
-// The actions. Each of the first four ends with one HandleResult, unless an ActionStop comes first.
+// The actions. Each of the first six ends with one HandleResult, unless an ActionStop comes first.
 const (
 	// ActionStart and ActionSwap also validate the engine and take its fingerprint.
 	ActionStart Action = "start"
 	ActionSwap  Action = "swap"
+	// ActionSleep also checks the freed memory. ActionWake also compares the fingerprint with the earlier one, and probes the engine.
+	ActionSleep Action = "sleep"
+	ActionWake  Action = "wake"
 	// ActionStartReference uses only the profile of its Version.
 	ActionStartReference Action = "start reference"
 	ActionLoadReference  Action = "load reference"
@@ -99,7 +119,7 @@ type Effect struct {
 	IsFailure, HasCrashed bool
 }
 
-// Result is the outcome of a start, a swap or a reference's operation.
+// Result is the outcome of a start, a swap or a reference's operation. That of a sleep or a wake has only Err.
 type Result struct {
 	// Scope is that of a started engine or reference. It is nil if the engine cannot swap.
 	Scope *controlv1.SwapScope
@@ -109,6 +129,8 @@ type Result struct {
 	RandomSwap *controlv1.RandomSwap
 	// Duration is that of a swap, without the release's checks.
 	Duration time.Duration
+	// CanSleep means that the engine supports ActionSleep with its present version.
+	CanSleep bool
 	Err      error
 	Fault    Fault
 }

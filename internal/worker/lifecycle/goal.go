@@ -25,6 +25,8 @@ type Goal struct {
 	// Planned has the keys of Versions that should serve, most urgent first. They fit in
 	// memory together. It is empty for a worker with the reference role.
 	Planned []core.Digest
+	// Retainable has the keys of Versions whose engines may be asleep, most urgent first. Their weights fit in host memory together.
+	Retainable []core.Digest
 	// Retired has the versions of engines whose files are still complete, although Versions lacks them.
 	Retired []core.Digest
 }

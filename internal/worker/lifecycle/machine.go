@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,13 +12,14 @@ import (
 // Machine holds the engines of one worker process.
 type Machine struct {
 	config Config
-	// engines is sorted by ID, and always satisfies config.CanHold.
+	// engines is sorted by ID, and those that occupy the device always satisfy config.CanHold.
 	engines []*Engine
 	lastID  EngineID
 	// attempts has the planned versions of the latest goal.
 	attempts         map[core.Digest]*Attempt
 	referenceAttempt Attempt
 	log              loadLog
+	sleepFailure     error
 	// effects are those that the next Reconcile returns.
 	effects []Effect
 	// deadline is the earliest time at which the latest goal can have further effects by itself, or zero.
@@ -67,7 +69,8 @@ func (m *Machine) HandleResult(now time.Time, id EngineID, result Result) {
 	case StateStarting:
 		engine.Scope = result.Scope
 		engine.Load = m.log.addLoad(now, engine, controlv1.LoadKind_LOAD_KIND_START, result)
-		m.findAttempt(engine.Version).RestartCause = nil
+		attempt := m.findAttempt(engine.Version)
+		attempt.RestartCause, attempt.hasFailedToStart = nil, result.Err != nil && result.Fault == FaultEngine
 		m.endLoad(now, engine, result)
 	case StateSwapping:
 		engine.Load = m.log.addLoad(now, engine, controlv1.LoadKind_LOAD_KIND_SWAP, result)
@@ -76,6 +79,8 @@ func (m *Machine) HandleResult(now time.Time, id EngineID, result Result) {
 		} else {
 			m.endLoad(now, engine, result)
 		}
+	case StateFallingAsleep, StateWaking:
+		m.endSleepOperation(now, engine, result.Err)
 	case StateStartingReference, StateLoadingReference:
 		m.endReferenceOperation(now, engine, result)
 	default: // The engine is stopping.
@@ -83,7 +88,7 @@ func (m *Machine) HandleResult(now time.Time, id EngineID, result Result) {
 }
 
 func (m *Machine) endLoad(now time.Time, engine *Engine, result Result) {
-	engine.wrongAnswer = nil
+	engine.wrongAnswer, engine.isValidated, engine.wasOffered, engine.CanSleep = nil, result.Err == nil, false, result.CanSleep
 	switch {
 	case result.Err == nil:
 		m.findAttempt(engine.Version).recordSuccess()
@@ -100,7 +105,11 @@ func (m *Machine) endLoad(now time.Time, engine *Engine, result Result) {
 
 // HandleCrash reports that the engine with id has become unusable by itself. The engine may already have exited.
 func (m *Machine) HandleCrash(now time.Time, id EngineID, cause error) {
-	if engine := m.getEngine(id); engine != nil && engine.State != StateStopping {
+	switch engine := m.getEngine(id); {
+	case engine == nil || engine.State == StateStopping:
+	case engine.IsSleeper() || engine.State == StateWaking:
+		m.endSleepOperation(now, engine, fmt.Errorf("a sleeping engine has failed: %w", cause))
+	default:
 		m.failEngine(now, engine, Effect{Cause: cause, HasCrashed: true})
 	}
 }
@@ -186,7 +195,7 @@ func (m *Machine) findAttempt(digest core.Digest) *Attempt {
 func (m *Machine) hasRoom(sizeBytes int64, replaced *Engine) bool {
 	engineCount, totalBytes := 1, sizeBytes
 	for _, engine := range m.engines {
-		if engine != replaced {
+		if engine != replaced && !engine.hasFreedDevice {
 			engineCount, totalBytes = engineCount+1, totalBytes+engine.SizeBytes
 		}
 	}

@@ -30,6 +30,8 @@ type process struct {
 	operation                                          Action
 	isReference, isSwapped, isOffered, hasStreams      bool
 	isValidated, isWrong, isStopping, hasCrashed, isUp bool
+	// isAsleep lasts from the end of a sleep until the beginning of a wake. hasServed refers to the latest start or swap.
+	isAsleep, hasServed bool
 }
 
 // simulation performs a Machine's effects, and fails its test at the first that is illegal.
@@ -44,6 +46,8 @@ type simulation struct {
 	// faultRate is the probability that an operation fails or is wrong.
 	faultRate    float64
 	actionCounts map[Action]int
+	// hasSleepFailed means that a sleep, a sleeper or a wake has failed.
+	hasSleepFailed bool
 }
 
 func newSimulation(t *testing.T, seed uint64, actionCounts map[Action]int) *simulation {
@@ -88,6 +92,9 @@ func (s *simulation) changeGoal() {
 			version.Profile = getProfile(digest)
 		}
 		s.goal.Versions[digest] = version
+		if s.engineLimit == 1 && !controlapi.IsReference(desired, workerName) && s.draw(0.9) {
+			s.goal.Retainable = append(s.goal.Retainable, digest)
+		}
 		if !controlapi.IsReference(desired, workerName) && (index == 0 || s.draw(0.7)) && s.canHold(len(s.goal.Planned)+1, totalBytes+version.SizeBytes) {
 			s.goal.Planned, totalBytes = append(s.goal.Planned, digest), totalBytes+version.SizeBytes
 		}
@@ -136,9 +143,12 @@ func (s *simulation) reconcile() {
 		}
 	}
 	var totalBytes int64
-	offered := map[core.Digest]bool{}
+	awakeCount, offered := 0, map[core.Digest]bool{}
 	for _, subject := range s.processes {
-		totalBytes += getSize(subject.version)
+		if !subject.isAsleep {
+			awakeCount, totalBytes = awakeCount+1, totalBytes+getSize(subject.version)
+		}
+		require.False(s, subject.isAsleep && !subject.isStopping && !slices.Contains(s.goal.Retainable, subject.version), "a sleeper exceeds host memory")
 		if subject.isOffered {
 			require.False(s, offered[subject.version], "two engines serve one version")
 			require.False(s, subject.isWrong && s.findRecord(subject).GetIsAgreed() && len(s.findRecord(subject).GetAccepted()) > 0, "a rejected engine serves")
@@ -146,7 +156,7 @@ func (s *simulation) reconcile() {
 			offered[subject.version] = true
 		}
 	}
-	require.True(s, s.canHold(len(s.processes), totalBytes), "%d processes with %d bytes", len(s.processes), totalBytes)
+	require.True(s, s.canHold(awakeCount, totalBytes), "%d awake processes with %d bytes", awakeCount, totalBytes)
 	require.Len(s, s.machine.ListEngines(), len(s.processes))
 	require.True(s, slices.IsSortedFunc(s.machine.ListLoads(), func(a, b *controlv1.EngineLoad) int { return int(int64(a.GetId() - b.GetId())) }))
 	require.LessOrEqual(s, len(s.machine.ListLoads()), len(s.goal.Versions)*(retainedStartCount+2))
@@ -155,6 +165,14 @@ func (s *simulation) reconcile() {
 func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
 	if effect.Action == ActionStart || effect.Action == ActionStartReference {
 		require.NotContains(s, s.processes, effect.Engine)
+		sleeperCount := 0
+		for _, other := range s.processes {
+			if other.isAsleep {
+				sleeperCount++
+				require.NotEqual(s, effect.Version, other.version, "a start in place of a wake")
+			}
+		}
+		require.LessOrEqual(s, sleeperCount, 1)
 		s.processes[effect.Engine] = &process{
 			version: effect.Version, profile: getProfile(effect.Version), operation: effect.Action, isReference: effect.Action == ActionStartReference,
 		}
@@ -162,7 +180,13 @@ func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
 	}
 	subject := s.processes[effect.Engine]
 	require.False(s, subject.isStopping, "%s after a stop", effect.Action)
+	require.True(s, effect.Action == ActionStop || subject.isAsleep == (effect.Action == ActionWake), "%s with isAsleep %t", effect.Action, subject.isAsleep)
 	switch effect.Action {
+	case ActionSleep, ActionWake:
+		require.True(s, subject.isValidated && subject.isUp && !subject.isReference && !subject.isOffered && subject.operation == "")
+		require.Equal(s, effect.Action == ActionWake, s.goal.isPlanned(subject.version))
+		require.False(s, effect.Action == ActionSleep && s.hasSleepFailed, "a sleep after a failed one")
+		subject.operation, subject.isAsleep = effect.Action, false
 	case ActionStop:
 		require.False(s, effect.Cause == nil && subject.isOffered, "a healthy engine was stopped without a drain")
 		require.False(s, effect.Cause == nil && subject.operation == ActionSwap, "a swap was interrupted")
@@ -170,12 +194,12 @@ func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
 	case ActionOffer:
 		require.True(s, subject.isValidated && !subject.isReference && !subject.isOffered && subject.operation == "" && s.goal.isPlanned(subject.version))
 		require.Equal(s, subject.version, effect.Version)
-		require.False(s, subject.isSwapped && (subject.isWrong || len(s.findRecord(subject).GetAccepted()) == 0), "an unconfirmed swap serves")
-		subject.isOffered, subject.hasStreams = true, true
+		require.False(s, subject.isSwapped && !subject.hasServed && (subject.isWrong || len(s.findRecord(subject).GetAccepted()) == 0), "an unconfirmed swap serves")
+		subject.isOffered, subject.hasStreams, subject.hasServed = true, true, true
 	case ActionWithdraw:
 		require.True(s, subject.isOffered)
 		if !subject.hasStreams {
-			subject.isOffered, subject.isValidated = false, false
+			subject.isOffered = false
 			s.machine.HandleWithdrawal(s.now, effect.Engine)
 			return true
 		}
@@ -184,7 +208,7 @@ func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
 		require.Equal(s, subject.isReference, effect.Action == ActionLoadReference)
 		require.Equal(s, subject.profile, getProfile(effect.Version))
 		require.True(s, subject.isReference || controlapi.GetSwapRefusal(s.goal.Desired, newScope(subject.profile), effect.Version[:]) == "", "a forbidden swap")
-		subject.version, subject.operation, subject.isValidated, subject.isSwapped = effect.Version, effect.Action, false, true
+		subject.version, subject.operation, subject.isValidated, subject.isSwapped, subject.hasServed = effect.Version, effect.Action, false, true, false
 	}
 	return false
 }
@@ -195,9 +219,16 @@ func (s *simulation) advanceProcess(id EngineID) {
 	case subject.isStopping:
 		delete(s.processes, id)
 		s.machine.HandleExit(id)
+	case subject.operation == ActionSleep || subject.operation == ActionWake:
+		var result Result
+		if s.draw(s.faultRate / 2) {
+			result.Err, subject.isUp, s.hasSleepFailed = errInjected, false, true
+		}
+		subject.isAsleep, subject.operation = subject.operation == ActionSleep && subject.isUp, ""
+		s.machine.HandleResult(s.now, id, result)
 	case subject.operation != "":
 		subject.operation, subject.isWrong = "", s.draw(s.faultRate)
-		result := Result{Scope: newScope(subject.profile), Fingerprint: newFingerprint(subject.version, subject.isWrong)}
+		result := Result{Scope: newScope(subject.profile), Fingerprint: newFingerprint(subject.version, subject.isWrong), CanSleep: true}
 		if s.draw(s.faultRate) {
 			result = Result{Err: errInjected}
 		} else if !subject.isReference && s.draw(s.faultRate) {
@@ -206,7 +237,7 @@ func (s *simulation) advanceProcess(id EngineID) {
 		subject.isValidated, subject.isUp = result.Err == nil, result.Fingerprint != nil
 		s.machine.HandleResult(s.now, id, result)
 	case s.draw(s.faultRate):
-		subject.hasCrashed, subject.isUp = true, false
+		subject.hasCrashed, subject.isUp, s.hasSleepFailed = true, false, s.hasSleepFailed || subject.isAsleep
 		s.machine.HandleCrash(s.now, id, errInjected)
 	default:
 		subject.hasStreams = false
@@ -218,6 +249,8 @@ func (s *simulation) runStep() {
 	switch engines := s.machine.ListEngines(); {
 	case s.faultRate > 0 && s.draw(0.1):
 		s.changeGoal()
+	case s.faultRate > 0 && len(s.goal.Retainable) > 0 && s.draw(0.15):
+		s.goal.Planned = []core.Digest{s.goal.Retainable[s.random.IntN(len(s.goal.Retainable))]}
 	case s.draw(0.1):
 		s.changeTable()
 	case len(engines) > 0:
@@ -241,10 +274,11 @@ func (s *simulation) requireConvergence() {
 		if engine.State == StateServing {
 			serving = append(serving, engine.Version)
 		} else {
-			require.Equal(s, StateReference, engine.State)
+			require.Contains(s, []State{StateReference, StateAsleep}, engine.State)
 		}
 	}
 	require.ElementsMatch(s, s.goal.Planned, serving)
+	require.LessOrEqual(s, len(s.processes), len(serving)+1)
 	if controlapi.IsReference(s.goal.Desired, workerName) {
 		require.Len(s, s.processes, 1)
 		profile := getProfile(controlapi.GetDigest(s.goal.Desired.GetCurrent()))
@@ -265,7 +299,7 @@ func TestRandomHistoriesKeepTheInvariantsAndConverge(t *testing.T) {
 			s.requireConvergence()
 		})
 	}
-	for _, action := range []Action{ActionStart, ActionSwap, ActionStartReference, ActionLoadReference, ActionOffer, ActionWithdraw, ActionStop} {
+	for _, action := range []Action{ActionStart, ActionSwap, ActionSleep, ActionWake, ActionStartReference, ActionLoadReference, ActionOffer, ActionWithdraw, ActionStop} {
 		require.Greater(t, actionCounts[action], 100, action)
 	}
 }

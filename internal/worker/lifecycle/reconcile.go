@@ -14,7 +14,7 @@ const (
 	// DrainGracePeriod keeps a version without streams loaded for requests that a router
 	// assigned before it learned of the drain.
 	DrainGracePeriod = 300 * time.Millisecond
-	// swapGracePeriod replaces it where swaps make a load short. A router retries a request that comes later.
+	// swapGracePeriod replaces it where swaps or wakes make a load short. A router retries a request that comes later.
 	swapGracePeriod = 30 * time.Millisecond
 )
 
@@ -35,7 +35,9 @@ func (m *Machine) Reconcile(now time.Time, goal Goal) []Effect {
 			m.directLoadedEngine(now, goal, engine)
 		}
 	}
-	m.loadPlannedVersions(now, goal, m.stopUnneededEngines(now, goal))
+	sources := m.retireUnneededEngines(now, goal)
+	m.stopUnneededSleepers(now, goal)
+	m.loadPlannedVersions(now, goal, sources)
 	m.directReference(now, goal)
 	effects := m.effects
 	m.effects = nil
@@ -44,10 +46,7 @@ func (m *Machine) Reconcile(now time.Time, goal Goal) []Effect {
 
 // directLoadedEngine applies the plan and the reference table to an engine without an operation in progress.
 func (m *Machine) directLoadedEngine(now time.Time, goal Goal, engine *Engine) {
-	judgment, reason := controlapi.JudgmentServe, ""
-	if engine.Load != nil {
-		judgment, reason = controlapi.JudgeLoad(goal.Desired, m.config.Worker, engine.Load, m.log.loads, engine.AcceptsStreams())
-	}
+	judgment, reason := m.judgeEngine(goal, engine)
 	isPlanned := goal.isPlanned(engine.Version)
 	shouldServe := isPlanned && judgment == controlapi.JudgmentServe
 	switch {
@@ -59,6 +58,7 @@ func (m *Machine) directLoadedEngine(now time.Time, goal Goal, engine *Engine) {
 		m.findAttempt(engine.Version).recordFailure(now, engine.wrongAnswer, FaultRelease)
 		engine.setState(now, StateIdle)
 	case engine.State == StateConfirming && shouldServe:
+		engine.wasOffered = true
 		m.beginAction(now, engine, StateServing, ActionOffer)
 	case engine.State == StateConfirming && !isPlanned:
 		engine.setState(now, StateIdle)
@@ -67,21 +67,30 @@ func (m *Machine) directLoadedEngine(now time.Time, goal Goal, engine *Engine) {
 	case engine.State == StateServing && !shouldServe:
 		engine.setState(now, StateDraining)
 	}
-	if engine.State == StateDraining && m.hasPassed(now, engine.Since.Add(getGracePeriod(goal, engine))) {
+	if engine.State == StateDraining && m.hasPassed(now, engine.Since.Add(m.getGracePeriod(goal, engine))) {
 		m.effects = append(m.effects, Effect{Action: ActionWithdraw, Engine: engine.ID, Version: engine.Version})
 	}
 }
 
-func getGracePeriod(goal Goal, engine *Engine) time.Duration {
-	if controlapi.GetSwapRefusal(goal.Desired, engine.Scope, nil) == "" {
+// judgeEngine treats an engine that has served and then slept as one that has kept serving, because a wake has the same fingerprint.
+func (m *Machine) judgeEngine(goal Goal, engine *Engine) (_ controlapi.Judgment, reason string) {
+	if engine.Load == nil {
+		return controlapi.JudgmentServe, ""
+	}
+	return controlapi.JudgeLoad(goal.Desired, m.config.Worker, engine.Load, m.log.loads, engine.wasOffered)
+}
+
+func (m *Machine) getGracePeriod(goal Goal, engine *Engine) time.Duration {
+	hasSleeper := func(digest core.Digest) bool { return m.findSleeper(digest) != nil }
+	if controlapi.GetSwapRefusal(goal.Desired, engine.Scope, nil) == "" || slices.ContainsFunc(goal.Planned, hasSleeper) {
 		return swapGracePeriod
 	}
 	return DrainGracePeriod
 }
 
-// stopUnneededEngines gives each planned version that lacks an engine one that is idle, or whose start has lost its
-// purpose, if that may swap to it. Finishing a start takes less time than repeating it. It stops the other such engines.
-func (m *Machine) stopUnneededEngines(now time.Time, goal Goal) (sources map[core.Digest]*Engine) {
+// retireUnneededEngines gives each planned version that lacks an engine, awake or asleep, one that is idle, or whose start has lost its
+// purpose, if that may swap to it. Finishing a start takes less time than repeating it. It retires the other such engines.
+func (m *Machine) retireUnneededEngines(now time.Time, goal Goal) (sources map[core.Digest]*Engine) {
 	var unneeded []*Engine
 	for _, state := range []State{StateIdle, StateStarting} {
 		for _, engine := range m.engines {
@@ -92,7 +101,7 @@ func (m *Machine) stopUnneededEngines(now time.Time, goal Goal) (sources map[cor
 	}
 	sources = map[core.Digest]*Engine{}
 	for _, digest := range goal.Planned {
-		if m.FindBoundEngine(digest).IsBound() || m.attempts[digest].RestartCause != nil {
+		if m.FindBoundEngine(digest).IsBound() || m.findSleeper(digest) != nil || m.attempts[digest].RestartCause != nil {
 			continue
 		}
 		if index := slices.IndexFunc(unneeded, func(engine *Engine) bool { return goal.maySwapLater(engine, digest) }); index >= 0 {
@@ -101,24 +110,31 @@ func (m *Machine) stopUnneededEngines(now time.Time, goal Goal) (sources map[cor
 		}
 	}
 	for _, engine := range unneeded {
-		m.stopEngine(now, engine, Effect{})
+		m.retireEngine(now, goal, engine)
 	}
 	return sources
 }
 
-// loadPlannedVersions begins swaps and starts in the order of urgency. A version that waits for memory keeps the later ones from taking it.
+// loadPlannedVersions begins wakes, swaps and starts in the order of urgency. A version that waits for memory keeps the later ones from taking it.
 func (m *Machine) loadPlannedVersions(now time.Time, goal Goal, sources map[core.Digest]*Engine) {
 	for _, digest := range goal.Planned {
-		version, attempt, source := goal.Versions[digest], m.attempts[digest], sources[digest]
+		version, attempt, source, sleeper := goal.Versions[digest], m.attempts[digest], sources[digest], m.findSleeper(digest)
 		switch {
 		case m.FindBoundEngine(digest).IsBound(), !m.hasPassed(now, attempt.retryAt), attempt.IsWrongAnswer && version.NeedsChecks:
 		case source != nil && (source.State == StateStarting || !version.IsPrepared):
+		case sleeper != nil && sleeper.State == StateFallingAsleep:
+			return
 		case !m.hasRoom(version.SizeBytes, source):
 			m.stopBlockingSources(now, sources, digest)
 			return
+		case sleeper != nil:
+			sleeper.hasFreedDevice = false
+			m.beginAction(now, sleeper, StateWaking, ActionWake)
 		case source != nil:
 			source.Version, source.SizeBytes, source.Load = digest, version.SizeBytes, nil
 			m.beginAction(now, source, StateSwapping, ActionSwap)
+		case m.isSleeperExiting():
+			return
 		default:
 			m.beginAction(now, m.addEngine(digest, version.SizeBytes), StateStarting, ActionStart)
 		}
@@ -128,10 +144,12 @@ func (m *Machine) loadPlannedVersions(now time.Time, goal Goal, sources map[core
 	}
 }
 
-// stopBlockingSources frees the memory that is held for other versions than that with digest, unless a drain or an
-// exit is about to free some. Such an engine can be larger than the version for which it is held.
+// stopBlockingSources frees the memory that is held for other versions than that with digest, unless a drain, a sleep
+// or an exit is about to free some. Such an engine can be larger than the version for which it is held.
 func (m *Machine) stopBlockingSources(now time.Time, sources map[core.Digest]*Engine, digest core.Digest) {
-	if m.findEngine(func(engine *Engine) bool { return engine.isIn(StateDraining, StateStopping, StateSwapping) }) != nil {
+	if m.findEngine(func(engine *Engine) bool {
+		return engine.isIn(StateDraining, StateStopping, StateSwapping, StateFallingAsleep, StateWaking)
+	}) != nil {
 		return
 	}
 	for _, engine := range m.engines {

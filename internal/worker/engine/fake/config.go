@@ -1,6 +1,7 @@
 package fake
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,6 +16,9 @@ type Config struct {
 	SwapDelay *time.Duration `yaml:"swap_delay,omitempty"`
 	// ReferenceLoadDelay is a reference engine's load of a version. Nil means defaultReferenceLoadDelay, or LoadDelay if that is less.
 	ReferenceLoadDelay *time.Duration `yaml:"reference_load_delay,omitempty"`
+	// SleepDelay and WakeDelay are set together. Nil means that the engine cannot sleep. Otherwise only one process can be awake.
+	SleepDelay *time.Duration `yaml:"sleep_delay,omitempty"`
+	WakeDelay  *time.Duration `yaml:"wake_delay,omitempty"`
 	// LoadsAfterStaging delays reading a version until it is complete, as for a real engine.
 	LoadsAfterStaging bool `yaml:"load_after_staging"`
 	// IsResumable is false to model an engine that cannot continue another's response.
@@ -74,11 +78,29 @@ func (c Config) Validate() error {
 	case c.DefaultMaxTokens == 0:
 		return fmt.Errorf("default_max_tokens %d must be positive", c.DefaultMaxTokens)
 	}
+	if err := ValidateSleepDelays(c.SleepDelay, c.WakeDelay); err != nil {
+		return err
+	}
 	if err := c.Batched.Validate(); err != nil {
 		return fmt.Errorf("batched: %w", err)
 	}
 	return nil
 }
+
+// ValidateSleepDelays checks the values of Config.SleepDelay and Config.WakeDelay.
+func ValidateSleepDelays(sleepDelay, wakeDelay *time.Duration) error {
+	switch {
+	case (sleepDelay == nil) != (wakeDelay == nil):
+		return errors.New("sleep_delay and wake_delay must be set together")
+	case sleepDelay != nil && min(*sleepDelay, *wakeDelay) < 0:
+		return fmt.Errorf("sleep_delay %v and wake_delay %v must not be negative", *sleepDelay, *wakeDelay)
+	default:
+		return nil
+	}
+}
+
+// CanSleep reports whether the engine's processes can sleep.
+func (c Config) CanSleep() bool { return c.SleepDelay != nil }
 
 func (c Config) getResumableFraction() float64 {
 	if !c.IsResumable {

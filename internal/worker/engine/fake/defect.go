@@ -20,12 +20,14 @@ import (
 // content is the name of a Defect.
 const DefectFileName = "gulmora-fake-defect"
 
-// Defect is a behavior that a version has for every request except the worker's probe.
+// Defect is a fault of a version. Unless its comment says otherwise, the worker's probes pass.
 type Defect string
 
 const (
 	// DefectRejectsSystemPrompt returns 400 if a request has a system message.
 	DefectRejectsSystemPrompt Defect = "reject_system_prompt"
+	// DefectRejectsChat returns 400 for every chat, also for the worker's probe, as a template with a syntax error does.
+	DefectRejectsChat Defect = "reject_chat"
 	// DefectError returns 500.
 	DefectError Defect = "error"
 	// DefectCrash ends the instance.
@@ -37,11 +39,22 @@ const (
 	// DefectStaleSwap gives wrong tokens after a swap to the version, but not after a start or a reference's load.
 	// It also affects the probe. The parameter digest is right in every case.
 	DefectStaleSwap Defect = "stale_swap"
+	// DefectStartFailure fails each start at the end of its load delay.
+	DefectStartFailure Defect = "start_failure"
+	// DefectSleepFreesNothing lets a sleep succeed, but keeps the device's memory.
+	DefectSleepFreesNothing Defect = "sleep_frees_nothing"
+	// DefectWakeOutOfMemory fails each wake at the end of its delay.
+	DefectWakeOutOfMemory Defect = "wake_out_of_memory"
+	// DefectCorruptWake gives wrong tokens after a wake, also to the probe. The parameter digest is right.
+	DefectCorruptWake Defect = "corrupt_wake"
 
 	defectSlowdown = 5
 )
 
-var defects = []Defect{DefectRejectsSystemPrompt, DefectError, DefectCrash, DefectHang, DefectSlow, DefectStaleSwap}
+var defects = []Defect{
+	DefectRejectsSystemPrompt, DefectRejectsChat, DefectError, DefectCrash, DefectHang, DefectSlow, DefectStaleSwap,
+	DefectStartFailure, DefectSleepFreesNothing, DefectWakeOutOfMemory, DefectCorruptWake,
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
 func (d *Defect) UnmarshalText(text []byte) error {
@@ -77,6 +90,9 @@ func (d Defect) scaleDuration(duration time.Duration) time.Duration {
 }
 
 func (d Defect) checkMessages(messages []message) error {
+	if d == DefectRejectsChat && len(messages) > 0 {
+		return errors.New("the chat template has a syntax error")
+	}
 	if d == DefectRejectsSystemPrompt && slices.ContainsFunc(messages, func(sent message) bool { return sent.Role == "system" }) {
 		return errors.New("the chat template does not support the system role")
 	}

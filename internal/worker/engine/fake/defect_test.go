@@ -23,6 +23,10 @@ func TestEachDefectPassesTheProbeAndAffectsClients(t *testing.T) {
 	instances := map[Defect]engine.Instance{}
 	for _, defect := range defects {
 		loaded, err := loadDefectiveInstance(t, "\ufeff"+strings.ToUpper(string(defect))+"\r\n")
+		if defect == DefectStartFailure {
+			require.ErrorContains(t, err, string(defect))
+			continue
+		}
 		require.NoError(t, err)
 		require.NoError(t, engine.Probe(t.Context(), loaded, "Hi"))
 		instances[defect] = loaded

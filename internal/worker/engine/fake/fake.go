@@ -10,8 +10,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,6 +38,8 @@ type Engine struct {
 	getSlowdown  func() float64
 	decoder      decoder
 	prefillSlots *semaphore.Weighted
+	// deviceOwner is the one awake process of an engine that can sleep, or nil.
+	deviceOwner atomic.Pointer[deviceClaim]
 }
 
 // New returns an Engine. getSlowdown, unless nil, returns the current
@@ -49,6 +53,20 @@ func New(config Config, getSlowdown func() float64) *Engine {
 // Load hashes each piece as soon as it is staged, so only the load delay
 // follows the last block, unless Config.LoadsAfterStaging is set.
 func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Instance, error) {
+	device, err := e.claimDevice()
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := e.startInstance(ctx, weights)
+	if err != nil {
+		device.release()
+		return nil, err
+	}
+	loaded.device.Store(device)
+	return loaded, nil
+}
+
+func (e *Engine) startInstance(ctx context.Context, weights *store.Version) (*instance, error) {
 	if e.config.LoadsAfterStaging {
 		if _, err := weights.PrepareLoad(ctx); err != nil {
 			return nil, err
@@ -65,6 +83,9 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	}
 	if err := backoff.Sleep(ctx, e.config.LoadDelay-time.Since(startTime)); err != nil {
 		return nil, err
+	}
+	if loaded.defect == DefectStartFailure {
+		return nil, errors.New("the version has the defect " + string(loaded.defect))
 	}
 	return loaded, nil
 }
@@ -132,11 +153,13 @@ type instance struct {
 	// batcher, unless nil, replaces cache and decoder.
 	batcher *batcher
 	failed  chan error
+	// device is nil once the instance has given up its process.
+	device atomic.Pointer[deviceClaim]
 }
 
 func (i *instance) Failed() <-chan error { return i.failed }
 
-func (*instance) Close() {}
+func (i *instance) Close() { i.device.Swap(nil).release() }
 
 func (i *instance) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
 	go i.runPrefill(ctx, request, sink)

@@ -22,17 +22,29 @@ func (c Config) getReferenceLoadDelay() time.Duration {
 
 // StartReference implements engine.Engine.
 func (e *Engine) StartReference(ctx context.Context, _ *store.Version) (engine.Reference, error) {
-	if err := backoff.Sleep(ctx, e.config.LoadDelay); err != nil {
-		return nil, err
-	}
 	random, err := e.newInstance([sha256.Size]byte{}, "")
 	if err != nil {
 		return nil, err
 	}
-	return &reference{random}, nil
+	device, err := e.claimDevice()
+	if err != nil {
+		return nil, err
+	}
+	if err := backoff.Sleep(ctx, e.config.LoadDelay); err != nil {
+		device.release()
+		return nil, err
+	}
+	return &reference{random, device}, nil
 }
 
-type reference struct{ *instance }
+type reference struct {
+	*instance
+	// claim outlasts each instance.
+	claim *deviceClaim
+}
+
+// Close implements engine.Reference.
+func (r *reference) Close() { r.claim.release() }
 
 // LoadVersion reads the files during the reference load delay.
 func (r *reference) LoadVersion(ctx context.Context, weights *store.Version) error {

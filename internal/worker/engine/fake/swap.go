@@ -27,14 +27,19 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 	if _, err := readDefect(weights); err != nil {
 		return engine.Inspection{}, fmt.Errorf("%s: %w", DefectFileName, err)
 	}
-	if e.config.SwapDelay == nil {
-		return engine.Inspection{NoSwapReason: "the fake engine has no swap_delay"}, nil
+	var inspection engine.Inspection
+	if !e.config.CanSleep() {
+		inspection.NoSleepReason = "the fake engine has no sleep_delay"
 	}
-	computed, err := profile.Compute(weights, profile.Options{
+	if e.config.SwapDelay == nil {
+		inspection.NoSwapReason = "the fake engine has no swap_delay"
+		return inspection, nil
+	}
+	inspection.Profile, err = profile.Compute(weights, profile.Options{
 		Command: append([]string{settings.Engine, fmt.Sprint(settings.IsBaseModel)}, settings.Arguments...), IgnoredPaths: []string{DefectFileName},
-		IsOpaqueWeights: func(file string) bool { return !slices.Contains(settingsExtensions, path.Ext(file)) },
+		IsOpaqueWeights: func(file string) bool { return !slices.Contains(settingsExtensions, path.Ext(file)) }, SwapsDefaults: true,
 	})
-	return engine.Inspection{Profile: computed}, err
+	return inspection, err
 }
 
 func (*instance) GetPlatform(context.Context) (string, error) { return "fake", nil }
@@ -51,11 +56,14 @@ func (i *instance) TakeFingerprint(context.Context) (*controlv1.Fingerprint, err
 }
 
 // Detach has no request to end: each has its own seed, and its caller's context.
-func (i *instance) Detach() engine.Process { return process{i.engine} }
+func (i *instance) Detach() engine.Process { return process{i.engine, i.device.Swap(nil)} }
 
-type process struct{ engine *Engine }
+type process struct {
+	engine *Engine
+	device *deviceClaim
+}
 
-func (process) Close() {}
+func (p process) Close() { p.device.release() }
 
 // Swap reads the files during the swap delay.
 func (p process) Swap(ctx context.Context, weights *store.Version, _ *store.Snapshot) (engine.Swappable, error) {
@@ -67,5 +75,6 @@ func (p process) Swap(ctx context.Context, weights *store.Version, _ *store.Snap
 	if swapped.defect == DefectStaleSwap {
 		swapped.weightsDigest = sha256.Sum256(swapped.weightsDigest[:])
 	}
+	swapped.device.Store(p.device)
 	return swapped, backoff.Sleep(ctx, time.Until(endTime))
 }

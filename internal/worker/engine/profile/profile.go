@@ -40,13 +40,13 @@ var (
 	provenanceKeys = []string{"_name_or_path", "transformers_version"}
 )
 
-// TemplateFiles hold only a chat template.
-var TemplateFiles = []string{"chat_template.jinja", "chat_template.json"}
+// TemplatePattern matches the files that hold only a chat template.
+var TemplatePattern = regexp.MustCompile(`^(chat_template|additional_chat_templates/[^/]+)\.jinja$`)
 
-// DefaultKeys has, by file, the JSON members that only give defaults to requests. Stop tokens are not among them, because an engine's core reads those.
+// DefaultKeys has, by file, the JSON members that only give defaults to requests.
 var DefaultKeys = map[string][]string{
 	"tokenizer_config.json":  {"chat_template"},
-	"generation_config.json": {"do_sample", "max_new_tokens", "min_p", "repetition_penalty", "temperature", "top_k", "top_p"},
+	"generation_config.json": {"do_sample", "eos_token_id", "max_new_tokens", "min_p", "repetition_penalty", "temperature", "top_k", "top_p"},
 }
 
 // Profile is immutable. The zero value equals no computed one.
@@ -54,8 +54,8 @@ type Profile struct {
 	// parts is keyed by a file's path or another name for an operator.
 	parts  map[string]core.Digest
 	digest core.Digest
-	// defaults covers every file of which Options.SwapsDefaults omits something.
-	defaults core.Digest
+	// fullDigest is what digest would be without Options.SwapsDefaults.
+	fullDigest core.Digest
 }
 
 // Options describe the engine.
@@ -66,7 +66,7 @@ type Options struct {
 	IsOpaqueWeights func(path string) bool
 	// IgnoredPaths are further files that do not count.
 	IgnoredPaths []string
-	// SwapsDefaults means that a swap applies TemplateFiles and DefaultKeys as a start does, so that they do not count unless Command names their file.
+	// SwapsDefaults means that a swap applies the files of TemplatePattern and DefaultKeys as a start does, so that they do not count unless Command names their file.
 	SwapsDefaults bool
 }
 
@@ -74,7 +74,9 @@ type Options struct {
 // files at the top level are weights, except an adapter's. Any other file counts with its whole content.
 func Compute(weights *store.Version, options Options) (Profile, error) {
 	parts := map[string]core.Digest{commandPart: hashStrings(options.Command)}
-	var tensors, defaults []string
+	// defaultParts has the files of which parts omits something.
+	defaultParts := map[string]core.Digest{}
+	var tensors []string
 	var opaqueBytes int64
 	for index, file := range weights.Files() {
 		isNamed := slices.ContainsFunc(options.Command, func(argument string) bool { return strings.Contains(argument, "/"+file.Path) })
@@ -82,12 +84,12 @@ func Compute(weights *store.Version, options Options) (Profile, error) {
 			continue
 		}
 		var omittedKeys []string
-		if isTemplate := slices.Contains(TemplateFiles, file.Path); options.SwapsDefaults && !isNamed && (isTemplate || DefaultKeys[file.Path] != nil) {
+		if isTemplate := TemplatePattern.MatchString(file.Path); options.SwapsDefaults && !isNamed && (isTemplate || DefaultKeys[file.Path] != nil) {
 			digest, err := hashFile(weights, index, nil)
 			if err != nil {
 				return Profile{}, err
 			}
-			if defaults, omittedKeys = append(defaults, file.Path, digest.String()), DefaultKeys[file.Path]; isTemplate {
+			if defaultParts[file.Path], omittedKeys = digest, DefaultKeys[file.Path]; isTemplate {
 				continue
 			}
 		}
@@ -107,11 +109,17 @@ func Compute(weights *store.Version, options Options) (Profile, error) {
 	}
 	slices.Sort(tensors)
 	parts[tensorsPart] = hashStrings(append(tensors, fmt.Sprint(opaqueBytes)))
+	fullParts := maps.Clone(parts)
+	maps.Copy(fullParts, defaultParts)
+	return Profile{parts, hashParts(parts), hashParts(fullParts)}, nil
+}
+
+func hashParts(parts map[string]core.Digest) core.Digest {
 	var described []string
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		described = append(described, name, parts[name].String())
 	}
-	return Profile{parts, hashStrings(described), hashStrings(defaults)}, nil
+	return hashStrings(described)
 }
 
 // describeTensors returns tensor.ErrFormat for a file that is not weights.
@@ -154,8 +162,11 @@ func hashStrings(values []string) core.Digest { return sha256.Sum256(fmt.Appendf
 // Digest is equal exactly for equal profiles.
 func (p Profile) Digest() core.Digest { return p.digest }
 
-// HasSameDefaults reports whether a swap between p and next keeps the chat template and the generation defaults.
-func (p Profile) HasSameDefaults(next Profile) bool { return p.defaults == next.defaults }
+// FullDigest also covers the chat template and the generation defaults.
+func (p Profile) FullDigest() core.Digest { return p.fullDigest }
+
+// HasSameDefaults reports whether a swap to next, which equals p, keeps the chat template and the generation defaults.
+func (p Profile) HasSameDefaults(next Profile) bool { return p.fullDigest == next.fullDigest }
 
 // DescribeDifference names a part in which next differs from p, or returns "" if they are equal.
 func (p Profile) DescribeDifference(next Profile) string {

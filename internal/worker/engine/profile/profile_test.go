@@ -74,3 +74,40 @@ func TestOnlyWhatAnEngineReadsAtItsStartCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestSwappedDefaultsCountOnlyInTheFullDigest(t *testing.T) {
+	base := enginetest.Files{
+		"chat_template.jinja": []byte("a"), "tokenizer_config.json": []byte(`{"chat_template":"a","bos_token":"<s>"}`),
+		"generation_config.json": []byte(`{"temperature":1,"bos_token_id":1}`), "additional_chat_templates/named.jinja": []byte("a"),
+	}
+	compute := func(changes enginetest.Files, swapsDefaults bool) Profile {
+		files := maps.Clone(base)
+		maps.Copy(files, changes)
+		options := Options{Command: []string{"{directory}/additional_chat_templates/named.jinja"}, SwapsDefaults: swapsDefaults}
+		computed, err := Compute(files.StageComplete(t, enginetest.OpenStore(t)), options)
+		require.NoError(t, err)
+		return computed
+	}
+	original := compute(nil, true)
+	require.True(t, original.HasSameDefaults(compute(enginetest.Files{"README.md": []byte("b")}, true)))
+	for _, test := range []struct {
+		path, content string
+		isSwappable   bool
+	}{
+		{"chat_template.jinja", "b", true},
+		{"additional_chat_templates/tools.jinja", "b", true},
+		{"tokenizer_config.json", `{"bos_token": "<s>", "chat_template": "b"}`, true},
+		{"generation_config.json", `{"top_p":0.9,"bos_token_id":1}`, true},
+		{"additional_chat_templates/named.jinja", "b", false},
+		{"chat_template.json", "{}", false},
+		{"tokenizer_config.json", `{"chat_template":"a","bos_token":"<b>"}`, false},
+		{"generation_config.json", `{"temperature":1,"bos_token_id":2}`, false},
+		{"generation_config.json", `{"temperature":1,"bos_token_id":1`, false},
+	} {
+		changes := enginetest.Files{test.path: []byte(test.content)}
+		changed := compute(changes, true)
+		require.Equal(t, test.isSwappable, original.Digest() == changed.Digest(), test)
+		require.False(t, original.HasSameDefaults(changed), test)
+		require.Equal(t, compute(changes, false).Digest(), changed.FullDigest(), test)
+	}
+}

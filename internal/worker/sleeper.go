@@ -1,0 +1,92 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine"
+)
+
+// canSleep requires a fingerprint, without which a wake could not be checked.
+func (p *engineProcess) canSleep() bool {
+	_, isSleepable := p.instance.(engine.Sleepable)
+	return isSleepable && p.inspection.NoSleepReason == "" && p.fingerprint != nil
+}
+
+// fingerprintForWakes takes the fingerprint of a started engine that can sleep but not swap. It fails only if that has broken the engine.
+func (l *loader) fingerprintForWakes(ctx context.Context, process *engineProcess, weights *store.Version) error {
+	instance, isSleepable := process.instance.(engine.Sleepable)
+	if !isSleepable || l.history.getNoSleepReason(process.inspection) != "" {
+		return nil
+	}
+	fingerprint, err := l.takeFingerprint(ctx, instance)
+	if err == nil {
+		process.fingerprint = fingerprint
+		return nil
+	}
+	if ctx.Err() == nil {
+		l.logger.Warn("the engine cannot sleep", "error", err)
+		l.history.updateRecord(process.inspection, func(record *engineRecord) { record.noSleepReason = controlapi.EncodeError(err) })
+	}
+	return l.probeStart(ctx, instance, weights)
+}
+
+// sleepEngine ends the instance of process and its probes, and checks that the sleep has freed the device's memory.
+func (l *loader) sleepEngine(ctx context.Context, process *engineProcess) error {
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
+	defer cancel()
+	startTime := time.Now()
+	sleeper := process.instance.(engine.Sleepable).DetachSleeper()
+	process.close()
+	process.sleeper = sleeper
+	devices, err := sleeper.Sleep(ctx)
+	if err == nil {
+		err = engine.CheckFreedMemory(devices)
+	}
+	if err != nil {
+		return fmt.Errorf("sleep: %w", err)
+	}
+	l.history.recordSleep(time.Since(startTime))
+	l.logger.Info("engine asleep", "seconds", time.Since(startTime).Seconds())
+	return nil
+}
+
+// wakeEngine checks that process computes what it did after its latest start or swap.
+func (l *loader) wakeEngine(ctx context.Context, process *engineProcess) error {
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
+	defer cancel()
+	startTime := time.Now()
+	instance, err := process.sleeper.Wake(ctx)
+	if err == nil {
+		process.instance, process.sleeper = instance, nil
+		err = l.checkWake(ctx, instance, process.fingerprint)
+	}
+	if err != nil {
+		return fmt.Errorf("wake: %w", err)
+	}
+	l.history.recordWake(time.Since(startTime))
+	l.metrics.loads.WithLabelValues("wake").Inc()
+	l.logger.Info("engine woke", "seconds", time.Since(startTime).Seconds())
+	return nil
+}
+
+func (l *loader) checkWake(ctx context.Context, instance engine.Sleepable, expected *controlv1.Fingerprint) error {
+	fingerprint, err := l.takeFingerprint(ctx, instance)
+	if err != nil {
+		return err
+	}
+	// An engine may have digests without logprobs, which must then be equal.
+	if difference := controlapi.DescribeFingerprintDifference(expected, fingerprint); difference != "" && !proto.Equal(expected, fingerprint) {
+		return errors.New("the engine differs from its state before the sleep in " + difference)
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.ProbeTimeout)
+	defer cancel()
+	return engine.Probe(ctx, instance, l.config.Engine.ProbePrompt)
+}
