@@ -128,7 +128,7 @@ func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {
 	for _, site := range status.Sites {
 		rows = append(rows, formatSiteRow(site))
 	}
-	return cliutil.PrintTable(output, []string{"SITE", "STATE", "EPOCH", "LEASES", "WORKERS", "STAGED", "VERIFIED", "SERVING", "STREAMS"}, rows)
+	return cliutil.PrintTable(output, []string{"SITE", "STATE", "EPOCH", "LEASES", "WORKERS", "STAGED", "VERIFIED", "SERVING", "STREAMS", "LOAD"}, rows)
 }
 
 func formatSiteRow(site *controlv1.SiteStatus) []string {
@@ -150,6 +150,7 @@ func formatSiteRow(site *controlv1.SiteStatus) []string {
 		formatIfKnown(site.VerifiedSlots, site.RegisteredSlots, formatShare),
 		formatIfKnown(site.ServingSlots, site.RegisteredSlots, formatShare),
 		formatIfKnown(site.ActiveStreams, site.RegisteredSlots, formatCounts),
+		formatIfKnown(cmp.Or(site.OccupiedSlots, site.ActiveStreams), site.RegisteredSlots, formatShare),
 	}
 }
 

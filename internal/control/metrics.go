@@ -32,6 +32,7 @@ var (
 	runningDescription      = newSiteDescription("running_slots", "Slots of the site's running, undrained workers.")
 	verifiedDescription     = newSiteDescription("verified_slots", "Slots that count toward the gate for the target version, or else the current one.")
 	activeStreamDescription = newSiteDescription("active_streams", "Open streams on the site's workers.")
+	occupiedDescription     = newSiteDescription("occupied_slots", "Load of the site's workers in slots, by streams, KV memory or prefill backlog.")
 )
 
 func newSiteDescription(name, help string) *prometheus.Desc {
@@ -111,6 +112,7 @@ func (c fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(runningDescription, float64(site.GetRunningSlots()), site.GetName())
 		sendGauge(verifiedDescription, float64(site.GetVerifiedSlots()), site.GetName())
 		sendGauge(activeStreamDescription, float64(site.GetActiveStreams()), site.GetName())
+		sendGauge(occupiedDescription, float64(site.GetOccupiedSlots()), site.GetName())
 	}
 }
 

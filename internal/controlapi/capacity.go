@@ -96,3 +96,14 @@ func SumCapacity(desired *controlv1.DesiredState, site core.SiteName, workers []
 	}
 	return capacity
 }
+
+// SiteLoad is a controlv1.SiteReport or a controlv1.SiteStatus.
+type SiteLoad interface {
+	GetActiveStreams() int64
+	GetOccupiedSlots() int64
+}
+
+// CountOccupiedSlots returns the load of site in slots, by streams or by tokens. A node of cluster version 5 reports only streams.
+func CountOccupiedSlots(site SiteLoad) int64 {
+	return max(site.GetActiveStreams(), site.GetOccupiedSlots())
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -234,7 +235,8 @@ func (d *diagnosis) checkCapacity() {
 		return fmt.Sprintf("%d of %d", site.GetServingSlots(), site.GetRegisteredSlots()), isLow && !site.GetDrained()
 	})
 	d.addSiteProblem(utilizationHigh, fmt.Sprintf("Over %d%% of the serving slots are occupied", maxUtilizationPercent), func(site *controlv1.SiteStatus) (string, bool) {
-		isHigh := site.GetServingSlots() > 0 && 100*site.GetActiveStreams() > maxUtilizationPercent*site.GetServingSlots()
-		return fmt.Sprintf("%d of %d", site.GetActiveStreams(), site.GetServingSlots()), isHigh && d.countReloadingSlots(site) == 0
+		occupiedSlots := controlapi.CountOccupiedSlots(site)
+		isHigh := site.GetServingSlots() > 0 && 100*occupiedSlots > maxUtilizationPercent*site.GetServingSlots()
+		return fmt.Sprintf("%d of %d", occupiedSlots, site.GetServingSlots()), isHigh && d.countReloadingSlots(site) == 0
 	})
 }

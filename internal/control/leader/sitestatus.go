@@ -143,6 +143,7 @@ func (o *siteObservation) setWorkerFigures(status *controlv1.SiteStatus, desired
 	}
 	status.RunningSlots, status.VerifiedSlots, status.ReadySlots = new(capacity.GetRunningSlots()), new(capacity.GetVerifiedSlots()), new(capacity.GetReadySlots())
 	status.ActiveStreams, status.RunningWorkerCount = new(o.view.report.GetActiveStreams()), new(int64(len(o.workers)))
+	status.OccupiedSlots = new(controlapi.CountOccupiedSlots(o.view.report))
 	status.StagedBytes, status.WireBytes, status.VerifiedWorkerCount, status.ServingSlots = &stagedBytes, &wireBytes, &verifiedCount, &servingSlots
 }
 

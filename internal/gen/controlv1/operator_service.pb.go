@@ -687,6 +687,8 @@ type SiteStatus struct {
 	VerifiedSlots *int64 `protobuf:"varint,6,opt,name=verified_slots,json=verifiedSlots,proto3,oneof" json:"verified_slots,omitempty"`
 	ReadySlots    *int64 `protobuf:"varint,7,opt,name=ready_slots,json=readySlots,proto3,oneof" json:"ready_slots,omitempty"`
 	ActiveStreams *int64 `protobuf:"varint,8,opt,name=active_streams,json=activeStreams,proto3,oneof" json:"active_streams,omitempty"`
+	// As in SiteReport, and at least active_streams.
+	OccupiedSlots *int64 `protobuf:"varint,130,opt,name=occupied_slots,json=occupiedSlots,proto3,oneof" json:"occupied_slots,omitempty"`
 	// Sums over the site's registered workers.
 	StagedBytes         *int64 `protobuf:"varint,9,opt,name=staged_bytes,json=stagedBytes,proto3,oneof" json:"staged_bytes,omitempty"`
 	TotalBytes          int64  `protobuf:"varint,10,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
@@ -800,6 +802,13 @@ func (x *SiteStatus) GetReadySlots() int64 {
 func (x *SiteStatus) GetActiveStreams() int64 {
 	if x != nil && x.ActiveStreams != nil {
 		return *x.ActiveStreams
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetOccupiedSlots() int64 {
+	if x != nil && x.OccupiedSlots != nil {
+		return *x.OccupiedSlots
 	}
 	return 0
 }
@@ -1439,7 +1448,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0fclient_id_share\x18\x03 \x01(\x01R\rclientIdShare\x12-\n" +
 	"\x12includes_anonymous\x18\x04 \x01(\bR\x11includesAnonymous\x12(\n" +
 	"\rtraffic_share\x18\x05 \x01(\x01H\x00R\ftrafficShare\x88\x01\x01B\x10\n" +
-	"\x0e_traffic_share\"\xa7\v\n" +
+	"\x0e_traffic_share\"\xe7\v\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1450,28 +1459,29 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0everified_slots\x18\x06 \x01(\x03H\x01R\rverifiedSlots\x88\x01\x01\x12$\n" +
 	"\vready_slots\x18\a \x01(\x03H\x02R\n" +
 	"readySlots\x88\x01\x01\x12*\n" +
-	"\x0eactive_streams\x18\b \x01(\x03H\x03R\ractiveStreams\x88\x01\x01\x12&\n" +
-	"\fstaged_bytes\x18\t \x01(\x03H\x04R\vstagedBytes\x88\x01\x01\x12\x1f\n" +
+	"\x0eactive_streams\x18\b \x01(\x03H\x03R\ractiveStreams\x88\x01\x01\x12+\n" +
+	"\x0eoccupied_slots\x18\x82\x01 \x01(\x03H\x04R\roccupiedSlots\x88\x01\x01\x12&\n" +
+	"\fstaged_bytes\x18\t \x01(\x03H\x05R\vstagedBytes\x88\x01\x01\x12\x1f\n" +
 	"\vtotal_bytes\x18\n" +
 	" \x01(\x03R\n" +
 	"totalBytes\x12\"\n" +
 	"\n" +
-	"wire_bytes\x18@ \x01(\x03H\x05R\twireBytes\x88\x01\x01\x12!\n" +
+	"wire_bytes\x18@ \x01(\x03H\x06R\twireBytes\x88\x01\x01\x12!\n" +
 	"\fworker_count\x18\v \x01(\x03R\vworkerCount\x125\n" +
-	"\x14running_worker_count\x18\f \x01(\x03H\x06R\x12runningWorkerCount\x88\x01\x01\x127\n" +
-	"\x15verified_worker_count\x18\r \x01(\x03H\aR\x13verifiedWorkerCount\x88\x01\x01\x12\x1f\n" +
+	"\x14running_worker_count\x18\f \x01(\x03H\aR\x12runningWorkerCount\x88\x01\x01\x127\n" +
+	"\x15verified_worker_count\x18\r \x01(\x03H\bR\x13verifiedWorkerCount\x88\x01\x01\x12\x1f\n" +
 	"\vlease_count\x18\x0e \x01(\x03R\n" +
 	"leaseCount\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12X\n" +
 	"\x0ereceived_bytes\x18\x10 \x03(\v21.gulmora.control.v1.SiteStatus.ReceivedBytesEntryR\rreceivedBytes\x12(\n" +
-	"\rrequest_count\x18\x11 \x01(\x04H\bR\frequestCount\x88\x01\x01\x12$\n" +
-	"\verror_count\x18\x12 \x01(\x04H\tR\n" +
+	"\rrequest_count\x18\x11 \x01(\x04H\tR\frequestCount\x88\x01\x01\x12$\n" +
+	"\verror_count\x18\x12 \x01(\x04H\n" +
+	"R\n" +
 	"errorCount\x88\x01\x01\x12(\n" +
-	"\rserving_slots\x18\x13 \x01(\x03H\n" +
-	"R\fservingSlots\x88\x01\x01\x125\n" +
+	"\rserving_slots\x18\x13 \x01(\x03H\vR\fservingSlots\x88\x01\x01\x125\n" +
 	"\atraffic\x18\x14 \x01(\v2\x1b.gulmora.control.v1.TrafficR\atraffic\x12X\n" +
 	"\x0etransfer_rates\x18\x15 \x03(\v21.gulmora.control.v1.SiteStatus.TransferRatesEntryR\rtransferRates\x125\n" +
-	"\x14stalled_stream_count\x18\x16 \x01(\x03H\vR\x12stalledStreamCount\x88\x01\x01\x12'\n" +
+	"\x14stalled_stream_count\x18\x16 \x01(\x03H\fR\x12stalledStreamCount\x88\x01\x01\x12'\n" +
 	"\x0freloading_slots\x18\x17 \x01(\x03R\x0ereloadingSlots\x12\x1c\n" +
 	"\twithdrawn\x18P \x01(\bR\twithdrawn\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
@@ -1483,7 +1493,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0e_running_slotsB\x11\n" +
 	"\x0f_verified_slotsB\x0e\n" +
 	"\f_ready_slotsB\x11\n" +
-	"\x0f_active_streamsB\x0f\n" +
+	"\x0f_active_streamsB\x11\n" +
+	"\x0f_occupied_slotsB\x0f\n" +
 	"\r_staged_bytesB\r\n" +
 	"\v_wire_bytesB\x17\n" +
 	"\x15_running_worker_countB\x18\n" +

@@ -412,8 +412,13 @@ type SiteReport struct {
 	// Workers that were heard from within 2 s. Omitted from a renewal if the
 	// leader has them, or gets them in a WorkerDelta or from another router.
 	Workers []*WorkerReport `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
-	// Occupied slots of those workers, whichever router opened the streams. Low priority does not count.
+	// The streams of those workers, whichever router opened them. Low priority does not count.
 	ActiveStreams int64 `protobuf:"varint,2,opt,name=active_streams,json=activeStreams,proto3" json:"active_streams,omitempty"`
+	// Their load in slots. Each worker counts with the largest of its shares of slots, of KV memory and of
+	// the limit on its prefill backlog. A router of cluster version 5 sends 0.
+	OccupiedSlots int64 `protobuf:"varint,130,opt,name=occupied_slots,json=occupiedSlots,proto3" json:"occupied_slots,omitempty"`
+	// occupied_slots without the prefill backlog.
+	KvSlots int64 `protobuf:"varint,131,opt,name=kv_slots,json=kvSlots,proto3" json:"kv_slots,omitempty"`
 	// Wide-area bytes that workers have received while connected to this router process, by sending site.
 	// Omitted with WorkerCoverage.omits_workers, as is traffic.received_bytes.
 	ReceivedBytes map[string]int64 `protobuf:"bytes,3,rep,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -484,6 +489,20 @@ func (x *SiteReport) GetWorkers() []*WorkerReport {
 func (x *SiteReport) GetActiveStreams() int64 {
 	if x != nil {
 		return x.ActiveStreams
+	}
+	return 0
+}
+
+func (x *SiteReport) GetOccupiedSlots() int64 {
+	if x != nil {
+		return x.OccupiedSlots
+	}
+	return 0
+}
+
+func (x *SiteReport) GetKvSlots() int64 {
+	if x != nil {
+		return x.KvSlots
 	}
 	return 0
 }
@@ -1197,11 +1216,13 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\fawaits_retry\x18\x8c\x01 \x01(\bR\vawaitsRetry\x12 \n" +
 	"\vis_checking\x18\xa0\x01 \x01(\bR\n" +
 	"isChecking\x12\x1b\n" +
-	"\tis_asleep\x18d \x01(\bR\bisAsleepJ\x04\b\f\x10\rJ\x04\bo\x10pJ\x06\b\xa1\x01\x10\xa2\x01\"\xf0\b\n" +
+	"\tis_asleep\x18d \x01(\bR\bisAsleepJ\x04\b\f\x10\rJ\x04\bo\x10pJ\x06\b\xa1\x01\x10\xa2\x01\"\xb4\t\n" +
 	"\n" +
 	"SiteReport\x12:\n" +
 	"\aworkers\x18\x01 \x03(\v2 .gulmora.control.v1.WorkerReportR\aworkers\x12%\n" +
-	"\x0eactive_streams\x18\x02 \x01(\x03R\ractiveStreams\x12X\n" +
+	"\x0eactive_streams\x18\x02 \x01(\x03R\ractiveStreams\x12&\n" +
+	"\x0eoccupied_slots\x18\x82\x01 \x01(\x03R\roccupiedSlots\x12\x1a\n" +
+	"\bkv_slots\x18\x83\x01 \x01(\x03R\akvSlots\x12X\n" +
 	"\x0ereceived_bytes\x18\x03 \x03(\v21.gulmora.control.v1.SiteReport.ReceivedBytesEntryR\rreceivedBytes\x12#\n" +
 	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12\x1f\n" +
 	"\verror_count\x18\x05 \x01(\x04R\n" +

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -30,7 +31,7 @@ type demandSample struct {
 func (m *demandMeter) addSample(status *controlv1.Status, now time.Time) float64 {
 	sample := demandSample{takenAt: now}
 	for _, site := range status.GetSites() {
-		sample.streamCount += site.GetActiveStreams()
+		sample.streamCount += controlapi.CountOccupiedSlots(site)
 	}
 	m.samples = append(slices.DeleteFunc(m.samples, func(old demandSample) bool { return now.Sub(old.takenAt) > longDemandWindow }), sample)
 	return max(m.computeMean(now.Add(-shortDemandWindow)), m.computeMedian())
