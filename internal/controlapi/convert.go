@@ -111,10 +111,11 @@ func GetNewestVersion(desired *controlv1.DesiredState) *controlv1.Version {
 	return cmp.Or(desired.GetTarget(), desired.GetCurrent())
 }
 
-// MergeDesiredState returns update if it is newer than known, otherwise known.
+// MergeDesiredState returns update if it is newer than known, or a router's revision of it, otherwise known.
 // It gives update the registry of known if the sender omitted it.
 func MergeDesiredState(known, update *controlv1.DesiredState) *controlv1.DesiredState {
-	if update.GetLogIndex() <= known.GetLogIndex() {
+	isRevision := update.GetLogIndex() == known.GetLogIndex() && update.GetControlContact() != controlv1.ControlContact_CONTROL_CONTACT_UNSPECIFIED
+	if update.GetLogIndex() <= known.GetLogIndex() && !isRevision {
 		return known
 	}
 	if update.Registry == nil {

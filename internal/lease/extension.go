@@ -49,7 +49,7 @@ func (h *Holder) startExtensionRound(now clock.Reading) []WitnessCall {
 	}
 	extend := &controlv1.ExtendRequest{Barrier: controlapi.GetBarrierPosition(h.desired), Length: durationpb.New(length)}
 	request := h.newWitnessRequest()
-	request.Operation = &controlv1.WitnessRequest_Extend{Extend: extend}
+	request.Operation = &controlv1.CallWitnessRequest_Extend{Extend: extend}
 	h.peers.rounds[request.GetSequence()] = witness.NewRound(now, length)
 	if h.isWitness() {
 		h.countVote(now, request.GetSequence(), h.name, h.peers.witness.Vote(now, extend))
@@ -66,5 +66,6 @@ func (h *Holder) countVote(now clock.Reading, sequence uint64, voter core.NodeNa
 	round.AddVote(now, voter, vote)
 	if notBefore, hasQuorum := round.GetNotBefore(now, h.desired.GetFencing()); hasQuorum {
 		h.lease.applyExtension(now, round.GetExtension(), notBefore)
+		h.observeQuorum(now, round)
 	}
 }

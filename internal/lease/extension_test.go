@@ -73,7 +73,7 @@ func (f *fleet) restartRouter(name string, record *controlv1.EpochRecord) {
 	router := f.getRouter(name)
 	router.incarnation++
 	router.Holder = lease.NewHolder(router.Name, router.Site, core.Incarnation(router.incarnation), record)
-	router.StartWitness(f.readClock(), router.Address)
+	router.StartWitness(f.readClock())
 }
 
 func (f *fleet) movePartition(partition int, names ...string) {
@@ -170,7 +170,7 @@ func TestExtensionsLastUntilTheLimitAcrossRestartsOfEveryWitness(t *testing.T) {
 		f.requireAdmissions(time.Hour-20*time.Second, "epoch 1")
 		f.restartRouter(name, nil)
 		f.requireAdmissions(20*time.Second, "epoch 1", "s0-b", "s1-b", "s2-b")
-		require.True(t, f.getRouter(name).GetWitnessStatus(f.readClock()).IsReady)
+		require.True(t, f.getRouter(name).GetStatus(f.readClock()).GetIsVoting())
 	}
 	f.requireAdmissions(extensionLimit-4*time.Hour-time.Second, "epoch 1")
 	f.runFor(time.Second + witness.MaxExtension)
@@ -300,4 +300,47 @@ func TestSealReportHasThePromiseFromBeforeTheBarrier(t *testing.T) {
 	f.hasControl = true
 	f.renewIfDue(f.getRouter("s0-a"))
 	require.Greater(t, sampleReport().GetEarlierPromise().AsDuration(), witness.MaxExtension)
+}
+
+func (f *fleet) getAssignment(site string) string {
+	state := f.getRouter(site + "-b").GetSiteState(f.readClock())
+	return controlapi.GetResidentVersion(state, site+"-worker").GetName()
+}
+
+func TestSiteMovesItsWorkersOnceTheirVersionHasNoCohort(t *testing.T) {
+	f := newFleet(t, 3)
+	f.hasControl = false
+	f.commitWave(scheduled, "s1-a", "s2-a")
+	f.runFor(8 * time.Second)
+	require.Equal(t, "epoch 1", f.describeAdmission("s0-b"))
+	require.Equal(t, "v1", f.getAssignment("s0"))
+	f.runFor(3 * time.Second)
+	require.Equal(t, "v2", f.getAssignment("s0"))
+
+	f.hasControl = true
+	f.state.LogIndex, f.state.Phase, f.state.Assignments = 30, active, map[string]string{"s0-worker": "v1"}
+	f.runFor(2 * time.Second)
+	require.Equal(t, "v2", f.getAssignment("s0"), "an assignment from before the outage")
+	f.state.LogIndex, f.state.Target = 31, f.state.GetPrevious()
+	f.runFor(2 * time.Second)
+	require.Equal(t, "v1", f.getAssignment("s0"), "a rollback")
+}
+
+func TestPreloadedWorkersServeTheCurrentVersionOnlyDuringAnOutage(t *testing.T) {
+	f := newFleet(t, 3)
+	f.state.LogIndex, f.state.Target, f.state.Assignments = 30, &controlv1.Version{Name: "v2"}, map[string]string{"s0-worker": "v2"}
+	f.runFor(2 * time.Second)
+	workerState := f.getRouter("s0-b").GetSiteState(f.readClock())
+	requireWorkerVersion := func(expected string) {
+		t.Helper()
+		workerState = controlapi.MergeDesiredState(workerState, f.getRouter("s0-b").GetSiteState(f.readClock()))
+		require.Equal(t, expected, controlapi.GetResidentVersion(workerState, "s0-worker").GetName())
+	}
+	f.hasControl = false
+	f.runFor(12 * time.Second)
+	requireWorkerVersion("v1")
+	require.InDelta(t, extensionLimit.Seconds()-12, f.getRouter("s0-b").GetStatus(f.readClock()).GetExtensionRemaining().AsDuration().Seconds(), 1)
+	f.hasControl = true
+	f.runFor(2 * time.Second)
+	requireWorkerVersion("v2")
 }

@@ -60,6 +60,7 @@ type Holder struct {
 	reportedWorkerCount int
 	reports             reportEncoder
 	peers               peerState
+	outage              outageState
 }
 
 // pendingRequest is a renewal that has no response yet.

@@ -3,7 +3,8 @@ package lease
 import (
 	"maps"
 	"slices"
-	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -15,14 +16,13 @@ import (
 // WitnessCall is a request to another router. It may be lost, duplicated or reordered. Calls share their requests.
 type WitnessCall struct {
 	Recipient core.Member
-	Request   *controlv1.WitnessRequest
+	Request   *controlv1.CallWitnessRequest
 }
 
 // peerState is a holder's witness, and its open calls to other routers.
 type peerState struct {
 	// witness is nil until StartWitness.
 	witness *witness.Witness
-	address string
 	// controlHeardAt is when the latest renewal was sent that the control group confirmed, or else the start.
 	controlHeardAt clock.Reading
 
@@ -42,10 +42,10 @@ type peerState struct {
 	searchCount                                int
 }
 
-// StartWitness must precede the first request. address is the router's advertised one. A holder without this call only uses grants.
-func (h *Holder) StartWitness(now clock.Reading, address string) {
+// StartWitness must precede the first request. A holder without this call only uses grants.
+func (h *Holder) StartWitness(now clock.Reading) {
 	h.peers = peerState{
-		witness: witness.New(now, h.name), heardSites: map[string]clock.Instant{}, address: address, controlHeardAt: now,
+		witness: witness.New(now, h.name), heardSites: map[string]clock.Instant{}, controlHeardAt: now,
 		rounds: map[uint64]*witness.Round{}, polls: map[uint64]*witness.Poll{},
 		nextSearch: clock.Deadline{Start: now, Duration: maxControlSilence},
 	}
@@ -83,6 +83,7 @@ func (h *Holder) confirmWitness(now clock.Reading, request pendingRequest, respo
 	}
 	h.updateWitness(now)
 	h.peers.witness.ConfirmState(now, request.sentAt)
+	h.outage.contact, h.outage.allowance = controlv1.ControlContact_CONTROL_CONTACT_CONFIRMED, clock.Deadline{}
 	if request.sentAt.Boot > h.peers.controlHeardAt.Boot {
 		h.peers.controlHeardAt = request.sentAt
 	}
@@ -97,31 +98,31 @@ func (h *Holder) ListWitnessCalls(now clock.Reading) []WitnessCall {
 }
 
 // HandleWitnessRequest answers a router. sender's name and site must come from its certificate. The response shares the holder's state.
-func (h *Holder) HandleWitnessRequest(now clock.Reading, sender core.Member, request *controlv1.WitnessRequest) *controlv1.WitnessResponse {
+func (h *Holder) HandleWitnessRequest(now clock.Reading, sender core.Member, request *controlv1.CallWitnessRequest) *controlv1.CallWitnessResponse {
 	h.updateWitness(now)
 	sender.Address = request.GetAddress()
 	h.observePeer(now, sender, request.GetStateIndex())
-	response := &controlv1.WitnessResponse{Incarnation: request.GetIncarnation(), Sequence: request.GetSequence(), StateIndex: h.desired.GetLogIndex()}
+	response := &controlv1.CallWitnessResponse{Incarnation: request.GetIncarnation(), Sequence: request.GetSequence(), StateIndex: h.desired.GetLogIndex()}
 	switch operation := request.GetOperation().(type) {
-	case *controlv1.WitnessRequest_Extend:
+	case *controlv1.CallWitnessRequest_Extend:
 		if vote := h.peers.witness.Vote(now, operation.Extend); vote != nil {
-			response.Result = &controlv1.WitnessResponse_Vote{Vote: vote}
+			response.Result = &controlv1.CallWitnessResponse_Vote{Vote: vote}
 		}
-	case *controlv1.WitnessRequest_Poll:
+	case *controlv1.CallWitnessRequest_Poll:
 		if answer := h.peers.witness.AnswerPoll(now); answer != nil {
-			response.Result = &controlv1.WitnessResponse_PollAnswer{PollAnswer: answer}
+			response.Result = &controlv1.CallWitnessResponse_PollAnswer{PollAnswer: answer}
 		}
-	case *controlv1.WitnessRequest_FetchState:
+	case *controlv1.CallWitnessRequest_FetchState:
 		// Without witnesses, a state lacks the assignments of the sender's site.
 		if h.desired.GetLogIndex() > request.GetStateIndex() && len(h.desired.GetFencing().GetWitnesses()) > 0 {
-			response.Result = &controlv1.WitnessResponse_FetchedState{FetchedState: h.exportState(operation.FetchState.GetRegistryIndex())}
+			response.Result = &controlv1.CallWitnessResponse_FetchedState{FetchedState: h.exportState(operation.FetchState.GetRegistryIndex())}
 		}
 	}
 	return response
 }
 
 // HandleWitnessResponse applies the response to a call that was sent to recipient, and takes ownership of it.
-func (h *Holder) HandleWitnessResponse(now clock.Reading, recipient core.Member, response *controlv1.WitnessResponse) {
+func (h *Holder) HandleWitnessResponse(now clock.Reading, recipient core.Member, response *controlv1.CallWitnessResponse) {
 	if response.GetIncarnation() != uint64(h.incarnation) {
 		return
 	}
@@ -136,16 +137,17 @@ func (h *Holder) HandleWitnessResponse(now clock.Reading, recipient core.Member,
 	}
 }
 
-func (h *Holder) newWitnessRequest() *controlv1.WitnessRequest {
+func (h *Holder) newWitnessRequest() *controlv1.CallWitnessRequest {
 	h.peers.sequence++
-	return &controlv1.WitnessRequest{Incarnation: uint64(h.incarnation), Sequence: h.peers.sequence, StateIndex: h.desired.GetLogIndex(), Address: h.peers.address}
+	address := controlapi.FindMember(h.desired.GetRegistry(), h.name).GetAddress()
+	return &controlv1.CallWitnessRequest{Incarnation: uint64(h.incarnation), Sequence: h.peers.sequence, StateIndex: h.desired.GetLogIndex(), Address: address}
 }
 
 func (h *Holder) isWitness() bool {
 	return slices.Contains(witness.ListVoters(h.desired.GetFencing()), h.name)
 }
 
-func (h *Holder) newCallsToWitnesses(request *controlv1.WitnessRequest) (calls []WitnessCall) {
+func (h *Holder) newCallsToWitnesses(request *controlv1.CallWitnessRequest) (calls []WitnessCall) {
 	for _, name := range witness.ListVoters(h.desired.GetFencing()) {
 		if member := controlapi.FindMember(h.desired.GetRegistry(), name); member != nil && name != h.name {
 			calls = append(calls, WitnessCall{controlapi.DecodeMember(member), request})
@@ -164,22 +166,25 @@ func (h *Holder) startPoll(now clock.Reading) []WitnessCall {
 		return nil
 	}
 	request := h.newWitnessRequest()
-	request.Operation = &controlv1.WitnessRequest_Poll{Poll: &controlv1.PollRequest{}}
+	request.Operation = &controlv1.CallWitnessRequest_Poll{Poll: &controlv1.PollRequest{}}
 	h.peers.polls[request.GetSequence()], h.peers.nextPoll = poll, clock.Deadline{Start: now, Duration: h.interval}
 	return h.newCallsToWitnesses(request)
 }
 
-// WitnessStatus is what a router knows about the witnesses.
-type WitnessStatus struct {
-	// IsWitness means that the router's state names it. Only then do IsReady and Allowance matter.
-	IsWitness, IsReady bool
-	// Allowance is the time for which the router still votes.
-	Allowance time.Duration
-	// ControlSilence is the time since the router sent the latest renewal that the control group confirmed, or since its start.
-	ControlSilence time.Duration
-}
-
-// GetWitnessStatus requires StartWitness.
-func (h *Holder) GetWitnessStatus(now clock.Reading) WitnessStatus {
-	return WitnessStatus{h.isWitness(), h.peers.witness.IsReady(), h.peers.witness.GetAllowance(now), now.Boot.Sub(h.peers.controlHeardAt.Boot)}
+// GetStatus requires StartWitness.
+func (h *Holder) GetStatus(now clock.Reading) *controlv1.LeaseStatus {
+	status := &controlv1.LeaseStatus{
+		Remaining:      durationpb.New(h.lease.GetRemaining(now)),
+		IsExtended:     h.lease.IsExtended(now),
+		ControlSilence: durationpb.New(now.Boot.Sub(h.peers.controlHeardAt.Boot)),
+		IsVoting:       h.isWitness() && h.peers.witness.IsVoting(now),
+	}
+	if h.outage.allowance.Duration > 0 {
+		status.ExtensionRemaining = durationpb.New(h.outage.allowance.GetRemaining(now))
+	}
+	if h.desired != nil {
+		status.State = controlapi.CloneShallow(h.desired)
+		status.State.Registry, status.State.Assignments, status.State.FleetAssignments, status.State.ReferenceTable = nil, nil, nil, nil
+	}
+	return status
 }

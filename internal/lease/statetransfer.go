@@ -26,7 +26,7 @@ func (h *Holder) startFetch(now clock.Reading) []WitnessCall {
 	}
 	h.peers.sourceIndex, h.peers.nextFetch = 0, clock.Deadline{Start: now, Duration: h.interval}
 	request := h.newWitnessRequest()
-	request.Operation = &controlv1.WitnessRequest_FetchState{FetchState: &controlv1.FetchStateRequest{RegistryIndex: h.desired.GetRegistry().GetLogIndex()}}
+	request.Operation = &controlv1.CallWitnessRequest_FetchState{FetchState: &controlv1.FetchStateRequest{RegistryIndex: h.desired.GetRegistry().GetLogIndex()}}
 	return []WitnessCall{{h.peers.stateSource, request}}
 }
 

@@ -122,6 +122,7 @@ func newRouter(self *node.Node, config Config, recorder *usage.Recorder) (*route
 	if err != nil {
 		return nil, err
 	}
+	role.keeper.RegisterHandlers(self.Server)
 	role.dispatcher = dispatch.New(self, config.Routing, role.keeper, options.RequestMemory, func() bool { return role.api.IsSaturated() })
 	quarantineService{role.dispatcher.GetSuspects(), self.Logger}.registerHandlers(self.Server)
 	options.Dispatcher, options.IsWithdrawn = role.dispatcher, role.isWithdrawn

@@ -22,6 +22,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ControlContact is what a router knows about the control group.
+type ControlContact int32
+
+const (
+	ControlContact_CONTROL_CONTACT_UNSPECIFIED ControlContact = 0
+	ControlContact_CONTROL_CONTACT_CONFIRMED   ControlContact = 1
+	// A quorum of witnesses has lost the control group, so the router has changed `assignments` in its place.
+	ControlContact_CONTROL_CONTACT_LOST ControlContact = 2
+)
+
+// Enum value maps for ControlContact.
+var (
+	ControlContact_name = map[int32]string{
+		0: "CONTROL_CONTACT_UNSPECIFIED",
+		1: "CONTROL_CONTACT_CONFIRMED",
+		2: "CONTROL_CONTACT_LOST",
+	}
+	ControlContact_value = map[string]int32{
+		"CONTROL_CONTACT_UNSPECIFIED": 0,
+		"CONTROL_CONTACT_CONFIRMED":   1,
+		"CONTROL_CONTACT_LOST":        2,
+	}
+)
+
+func (x ControlContact) Enum() *ControlContact {
+	p := new(ControlContact)
+	*p = x
+	return p
+}
+
+func (x ControlContact) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ControlContact) Descriptor() protoreflect.EnumDescriptor {
+	return file_gulmora_control_v1_desired_state_proto_enumTypes[0].Descriptor()
+}
+
+func (ControlContact) Type() protoreflect.EnumType {
+	return &file_gulmora_control_v1_desired_state_proto_enumTypes[0]
+}
+
+func (x ControlContact) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ControlContact.Descriptor instead.
+func (ControlContact) EnumDescriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{0}
+}
+
 // CutoverPhase is the progress of the latest wave to the committed epoch.
 type CutoverPhase int32
 
@@ -71,11 +122,11 @@ func (x CutoverPhase) String() string {
 }
 
 func (CutoverPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_gulmora_control_v1_desired_state_proto_enumTypes[0].Descriptor()
+	return file_gulmora_control_v1_desired_state_proto_enumTypes[1].Descriptor()
 }
 
 func (CutoverPhase) Type() protoreflect.EnumType {
-	return &file_gulmora_control_v1_desired_state_proto_enumTypes[0]
+	return &file_gulmora_control_v1_desired_state_proto_enumTypes[1]
 }
 
 func (x CutoverPhase) Number() protoreflect.EnumNumber {
@@ -84,7 +135,7 @@ func (x CutoverPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutoverPhase.Descriptor instead.
 func (CutoverPhase) EnumDescriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{0}
+	return file_gulmora_control_v1_desired_state_proto_rawDescGZIP(), []int{1}
 }
 
 // DesiredState is what the control group expects every node to hold and serve.
@@ -132,9 +183,8 @@ type DesiredState struct {
 	// The assignments of all sites, so that a router can pass its state to another site. It has two bits for each member of
 	// `registry`, from the lowest: 1 for `current`, 2 for `previous`, 3 for `target`, or 0. Empty without witnesses.
 	FleetAssignments []byte `protobuf:"bytes,171,opt,name=fleet_assignments,json=fleetAssignments,proto3" json:"fleet_assignments,omitempty"`
-	// Never set by the control group: a router has seen a quorum of witnesses end the pending wave, and has applied its activation
-	// to this message. It replaces a state of the same `log_index`.
-	IsActivatedByWitnesses bool `protobuf:"varint,172,opt,name=is_activated_by_witnesses,json=isActivatedByWitnesses,proto3" json:"is_activated_by_witnesses,omitempty"`
+	// Set only by a router, for its workers. Unless it is unspecified, the message replaces one of the same `log_index`.
+	ControlContact ControlContact `protobuf:"varint,172,opt,name=control_contact,json=controlContact,proto3,enum=gulmora.control.v1.ControlContact" json:"control_contact,omitempty"`
 	// Omitted if the receiver's request named the same Registry.log_index.
 	Registry *Registry `protobuf:"bytes,10,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Replaces `registry` on the way to a node of cluster version 6 that has a recent one.
@@ -333,11 +383,11 @@ func (x *DesiredState) GetFleetAssignments() []byte {
 	return nil
 }
 
-func (x *DesiredState) GetIsActivatedByWitnesses() bool {
+func (x *DesiredState) GetControlContact() ControlContact {
 	if x != nil {
-		return x.IsActivatedByWitnesses
+		return x.ControlContact
 	}
-	return false
+	return ControlContact_CONTROL_CONTACT_UNSPECIFIED
 }
 
 func (x *DesiredState) GetRegistry() *Registry {
@@ -1017,7 +1067,7 @@ var File_gulmora_control_v1_desired_state_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\n" +
-	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/fencing.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x82\x0f\n" +
+	"&gulmora/control/v1/desired_state.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/fencing.proto\x1a gulmora/control/v1/history.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x94\x0f\n" +
 	"\fDesiredState\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
@@ -1038,8 +1088,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x14site_bandwidth_limit\x18\b \x01(\x03R\x12siteBandwidthLimit\x12S\n" +
 	"\vassignments\x18\x10 \x03(\v21.gulmora.control.v1.DesiredState.AssignmentsEntryR\vassignments\x123\n" +
 	"\x15fleet_has_assignments\x18\xaa\x01 \x01(\bR\x13fleetHasAssignments\x12,\n" +
-	"\x11fleet_assignments\x18\xab\x01 \x01(\fR\x10fleetAssignments\x12:\n" +
-	"\x19is_activated_by_witnesses\x18\xac\x01 \x01(\bR\x16isActivatedByWitnesses\x128\n" +
+	"\x11fleet_assignments\x18\xab\x01 \x01(\fR\x10fleetAssignments\x12L\n" +
+	"\x0fcontrol_contact\x18\xac\x01 \x01(\x0e2\".gulmora.control.v1.ControlContactR\x0econtrolContact\x128\n" +
 	"\bregistry\x18\n" +
 	" \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\x12H\n" +
 	"\x0eregistry_delta\x18Z \x01(\v2!.gulmora.control.v1.RegistryDeltaR\rregistryDelta\x12'\n" +
@@ -1108,7 +1158,11 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +
 	"\bTtlLimit\x12+\n" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*\xc6\x01\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*j\n" +
+	"\x0eControlContact\x12\x1f\n" +
+	"\x1bCONTROL_CONTACT_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19CONTROL_CONTACT_CONFIRMED\x10\x01\x12\x18\n" +
+	"\x14CONTROL_CONTACT_LOST\x10\x02*\xc6\x01\n" +
 	"\fCutoverPhase\x12\x1d\n" +
 	"\x19CUTOVER_PHASE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CUTOVER_PHASE_SCHEDULED\x10\x01\x12\x1b\n" +
@@ -1129,61 +1183,63 @@ func file_gulmora_control_v1_desired_state_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_desired_state_proto_rawDescData
 }
 
-var file_gulmora_control_v1_desired_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_gulmora_control_v1_desired_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_gulmora_control_v1_desired_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gulmora_control_v1_desired_state_proto_goTypes = []any{
-	(CutoverPhase)(0),           // 0: gulmora.control.v1.CutoverPhase
-	(*DesiredState)(nil),        // 1: gulmora.control.v1.DesiredState
-	(*CohortGroup)(nil),         // 2: gulmora.control.v1.CohortGroup
-	(*Version)(nil),             // 3: gulmora.control.v1.Version
-	(*Registry)(nil),            // 4: gulmora.control.v1.Registry
-	(*RegistryDelta)(nil),       // 5: gulmora.control.v1.RegistryDelta
-	(*Member)(nil),              // 6: gulmora.control.v1.Member
-	(*RemovedVersion)(nil),      // 7: gulmora.control.v1.RemovedVersion
-	(*TtlLimit)(nil),            // 8: gulmora.control.v1.TtlLimit
-	nil,                         // 9: gulmora.control.v1.DesiredState.AssignmentsEntry
-	nil,                         // 10: gulmora.control.v1.Registry.NameBindingsEntry
-	(*Lineage)(nil),             // 11: gulmora.control.v1.Lineage
-	(*Rollout)(nil),             // 12: gulmora.control.v1.Rollout
-	(*SwapCheck)(nil),           // 13: gulmora.control.v1.SwapCheck
-	(*SwapVerdict)(nil),         // 14: gulmora.control.v1.SwapVerdict
-	(*ScopeRecord)(nil),         // 15: gulmora.control.v1.ScopeRecord
-	(*Fencing)(nil),             // 16: gulmora.control.v1.Fencing
-	(*Access)(nil),              // 17: gulmora.control.v1.Access
-	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
+	(ControlContact)(0),         // 0: gulmora.control.v1.ControlContact
+	(CutoverPhase)(0),           // 1: gulmora.control.v1.CutoverPhase
+	(*DesiredState)(nil),        // 2: gulmora.control.v1.DesiredState
+	(*CohortGroup)(nil),         // 3: gulmora.control.v1.CohortGroup
+	(*Version)(nil),             // 4: gulmora.control.v1.Version
+	(*Registry)(nil),            // 5: gulmora.control.v1.Registry
+	(*RegistryDelta)(nil),       // 6: gulmora.control.v1.RegistryDelta
+	(*Member)(nil),              // 7: gulmora.control.v1.Member
+	(*RemovedVersion)(nil),      // 8: gulmora.control.v1.RemovedVersion
+	(*TtlLimit)(nil),            // 9: gulmora.control.v1.TtlLimit
+	nil,                         // 10: gulmora.control.v1.DesiredState.AssignmentsEntry
+	nil,                         // 11: gulmora.control.v1.Registry.NameBindingsEntry
+	(*Lineage)(nil),             // 12: gulmora.control.v1.Lineage
+	(*Rollout)(nil),             // 13: gulmora.control.v1.Rollout
+	(*SwapCheck)(nil),           // 14: gulmora.control.v1.SwapCheck
+	(*SwapVerdict)(nil),         // 15: gulmora.control.v1.SwapVerdict
+	(*ScopeRecord)(nil),         // 16: gulmora.control.v1.ScopeRecord
+	(*Fencing)(nil),             // 17: gulmora.control.v1.Fencing
+	(*Access)(nil),              // 18: gulmora.control.v1.Access
+	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
 }
 var file_gulmora_control_v1_desired_state_proto_depIdxs = []int32{
-	3,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
-	3,  // 1: gulmora.control.v1.DesiredState.previous:type_name -> gulmora.control.v1.Version
-	3,  // 2: gulmora.control.v1.DesiredState.target:type_name -> gulmora.control.v1.Version
-	0,  // 3: gulmora.control.v1.DesiredState.phase:type_name -> gulmora.control.v1.CutoverPhase
-	2,  // 4: gulmora.control.v1.DesiredState.lagging_groups:type_name -> gulmora.control.v1.CohortGroup
-	9,  // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
-	4,  // 6: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
-	5,  // 7: gulmora.control.v1.DesiredState.registry_delta:type_name -> gulmora.control.v1.RegistryDelta
-	8,  // 8: gulmora.control.v1.DesiredState.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
-	11, // 9: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
-	12, // 10: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
-	12, // 11: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
-	13, // 12: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
-	14, // 13: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
-	15, // 14: gulmora.control.v1.DesiredState.reference_table:type_name -> gulmora.control.v1.ScopeRecord
-	16, // 15: gulmora.control.v1.DesiredState.fencing:type_name -> gulmora.control.v1.Fencing
-	3,  // 16: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
-	6,  // 17: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
-	3,  // 18: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
-	7,  // 19: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
-	17, // 20: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
-	10, // 21: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
-	11, // 22: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
-	4,  // 23: gulmora.control.v1.RegistryDelta.changes:type_name -> gulmora.control.v1.Registry
-	3,  // 24: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
-	18, // 25: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 0: gulmora.control.v1.DesiredState.current:type_name -> gulmora.control.v1.Version
+	4,  // 1: gulmora.control.v1.DesiredState.previous:type_name -> gulmora.control.v1.Version
+	4,  // 2: gulmora.control.v1.DesiredState.target:type_name -> gulmora.control.v1.Version
+	1,  // 3: gulmora.control.v1.DesiredState.phase:type_name -> gulmora.control.v1.CutoverPhase
+	3,  // 4: gulmora.control.v1.DesiredState.lagging_groups:type_name -> gulmora.control.v1.CohortGroup
+	10, // 5: gulmora.control.v1.DesiredState.assignments:type_name -> gulmora.control.v1.DesiredState.AssignmentsEntry
+	0,  // 6: gulmora.control.v1.DesiredState.control_contact:type_name -> gulmora.control.v1.ControlContact
+	5,  // 7: gulmora.control.v1.DesiredState.registry:type_name -> gulmora.control.v1.Registry
+	6,  // 8: gulmora.control.v1.DesiredState.registry_delta:type_name -> gulmora.control.v1.RegistryDelta
+	9,  // 9: gulmora.control.v1.DesiredState.ttl_limit:type_name -> gulmora.control.v1.TtlLimit
+	12, // 10: gulmora.control.v1.DesiredState.lineage:type_name -> gulmora.control.v1.Lineage
+	13, // 11: gulmora.control.v1.DesiredState.unfinished_rollout:type_name -> gulmora.control.v1.Rollout
+	13, // 12: gulmora.control.v1.DesiredState.staging_rollback:type_name -> gulmora.control.v1.Rollout
+	14, // 13: gulmora.control.v1.DesiredState.swap_check:type_name -> gulmora.control.v1.SwapCheck
+	15, // 14: gulmora.control.v1.DesiredState.swap_verdicts:type_name -> gulmora.control.v1.SwapVerdict
+	16, // 15: gulmora.control.v1.DesiredState.reference_table:type_name -> gulmora.control.v1.ScopeRecord
+	17, // 16: gulmora.control.v1.DesiredState.fencing:type_name -> gulmora.control.v1.Fencing
+	4,  // 17: gulmora.control.v1.CohortGroup.version:type_name -> gulmora.control.v1.Version
+	7,  // 18: gulmora.control.v1.Registry.members:type_name -> gulmora.control.v1.Member
+	4,  // 19: gulmora.control.v1.Registry.versions:type_name -> gulmora.control.v1.Version
+	8,  // 20: gulmora.control.v1.Registry.removed_versions:type_name -> gulmora.control.v1.RemovedVersion
+	18, // 21: gulmora.control.v1.Registry.access:type_name -> gulmora.control.v1.Access
+	11, // 22: gulmora.control.v1.Registry.name_bindings:type_name -> gulmora.control.v1.Registry.NameBindingsEntry
+	12, // 23: gulmora.control.v1.Registry.lineage:type_name -> gulmora.control.v1.Lineage
+	5,  // 24: gulmora.control.v1.RegistryDelta.changes:type_name -> gulmora.control.v1.Registry
+	4,  // 25: gulmora.control.v1.RemovedVersion.version:type_name -> gulmora.control.v1.Version
+	19, // 26: gulmora.control.v1.TtlLimit.ttl:type_name -> google.protobuf.Duration
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_desired_state_proto_init() }
@@ -1202,7 +1258,7 @@ func file_gulmora_control_v1_desired_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_desired_state_proto_rawDesc), len(file_gulmora_control_v1_desired_state_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

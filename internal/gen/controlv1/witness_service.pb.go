@@ -22,8 +22,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// WitnessRequest has no state. A router that lacks its peer's state fetches it from one peer.
-type WitnessRequest struct {
+// CallWitnessRequest has no state. A router that lacks its peer's state fetches it from one peer.
+type CallWitnessRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Identifies a round, a poll or a fetch of the incarnation.
@@ -36,28 +36,28 @@ type WitnessRequest struct {
 	//
 	// Types that are valid to be assigned to Operation:
 	//
-	//	*WitnessRequest_Extend
-	//	*WitnessRequest_Poll
-	//	*WitnessRequest_FetchState
-	Operation     isWitnessRequest_Operation `protobuf_oneof:"operation"`
+	//	*CallWitnessRequest_Extend
+	//	*CallWitnessRequest_Poll
+	//	*CallWitnessRequest_FetchState
+	Operation     isCallWitnessRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WitnessRequest) Reset() {
-	*x = WitnessRequest{}
+func (x *CallWitnessRequest) Reset() {
+	*x = CallWitnessRequest{}
 	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WitnessRequest) String() string {
+func (x *CallWitnessRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WitnessRequest) ProtoMessage() {}
+func (*CallWitnessRequest) ProtoMessage() {}
 
-func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
+func (x *CallWitnessRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -69,96 +69,96 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
-func (*WitnessRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CallWitnessRequest.ProtoReflect.Descriptor instead.
+func (*CallWitnessRequest) Descriptor() ([]byte, []int) {
 	return file_gulmora_control_v1_witness_service_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *WitnessRequest) GetIncarnation() uint64 {
+func (x *CallWitnessRequest) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *WitnessRequest) GetSequence() uint64 {
+func (x *CallWitnessRequest) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *WitnessRequest) GetStateIndex() uint64 {
+func (x *CallWitnessRequest) GetStateIndex() uint64 {
 	if x != nil {
 		return x.StateIndex
 	}
 	return 0
 }
 
-func (x *WitnessRequest) GetAddress() string {
+func (x *CallWitnessRequest) GetAddress() string {
 	if x != nil {
 		return x.Address
 	}
 	return ""
 }
 
-func (x *WitnessRequest) GetOperation() isWitnessRequest_Operation {
+func (x *CallWitnessRequest) GetOperation() isCallWitnessRequest_Operation {
 	if x != nil {
 		return x.Operation
 	}
 	return nil
 }
 
-func (x *WitnessRequest) GetExtend() *ExtendRequest {
+func (x *CallWitnessRequest) GetExtend() *ExtendRequest {
 	if x != nil {
-		if x, ok := x.Operation.(*WitnessRequest_Extend); ok {
+		if x, ok := x.Operation.(*CallWitnessRequest_Extend); ok {
 			return x.Extend
 		}
 	}
 	return nil
 }
 
-func (x *WitnessRequest) GetPoll() *PollRequest {
+func (x *CallWitnessRequest) GetPoll() *PollRequest {
 	if x != nil {
-		if x, ok := x.Operation.(*WitnessRequest_Poll); ok {
+		if x, ok := x.Operation.(*CallWitnessRequest_Poll); ok {
 			return x.Poll
 		}
 	}
 	return nil
 }
 
-func (x *WitnessRequest) GetFetchState() *FetchStateRequest {
+func (x *CallWitnessRequest) GetFetchState() *FetchStateRequest {
 	if x != nil {
-		if x, ok := x.Operation.(*WitnessRequest_FetchState); ok {
+		if x, ok := x.Operation.(*CallWitnessRequest_FetchState); ok {
 			return x.FetchState
 		}
 	}
 	return nil
 }
 
-type isWitnessRequest_Operation interface {
-	isWitnessRequest_Operation()
+type isCallWitnessRequest_Operation interface {
+	isCallWitnessRequest_Operation()
 }
 
-type WitnessRequest_Extend struct {
+type CallWitnessRequest_Extend struct {
 	Extend *ExtendRequest `protobuf:"bytes,5,opt,name=extend,proto3,oneof"`
 }
 
-type WitnessRequest_Poll struct {
+type CallWitnessRequest_Poll struct {
 	Poll *PollRequest `protobuf:"bytes,6,opt,name=poll,proto3,oneof"`
 }
 
-type WitnessRequest_FetchState struct {
+type CallWitnessRequest_FetchState struct {
 	FetchState *FetchStateRequest `protobuf:"bytes,7,opt,name=fetch_state,json=fetchState,proto3,oneof"`
 }
 
-func (*WitnessRequest_Extend) isWitnessRequest_Operation() {}
+func (*CallWitnessRequest_Extend) isCallWitnessRequest_Operation() {}
 
-func (*WitnessRequest_Poll) isWitnessRequest_Operation() {}
+func (*CallWitnessRequest_Poll) isCallWitnessRequest_Operation() {}
 
-func (*WitnessRequest_FetchState) isWitnessRequest_Operation() {}
+func (*CallWitnessRequest_FetchState) isCallWitnessRequest_Operation() {}
 
-type WitnessResponse struct {
+type CallWitnessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These two are the request's.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -169,28 +169,28 @@ type WitnessResponse struct {
 	//
 	// Types that are valid to be assigned to Result:
 	//
-	//	*WitnessResponse_Vote
-	//	*WitnessResponse_PollAnswer
-	//	*WitnessResponse_FetchedState
-	Result        isWitnessResponse_Result `protobuf_oneof:"result"`
+	//	*CallWitnessResponse_Vote
+	//	*CallWitnessResponse_PollAnswer
+	//	*CallWitnessResponse_FetchedState
+	Result        isCallWitnessResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WitnessResponse) Reset() {
-	*x = WitnessResponse{}
+func (x *CallWitnessResponse) Reset() {
+	*x = CallWitnessResponse{}
 	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WitnessResponse) String() string {
+func (x *CallWitnessResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WitnessResponse) ProtoMessage() {}
+func (*CallWitnessResponse) ProtoMessage() {}
 
-func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
+func (x *CallWitnessResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -202,87 +202,87 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
-func (*WitnessResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CallWitnessResponse.ProtoReflect.Descriptor instead.
+func (*CallWitnessResponse) Descriptor() ([]byte, []int) {
 	return file_gulmora_control_v1_witness_service_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *WitnessResponse) GetIncarnation() uint64 {
+func (x *CallWitnessResponse) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *WitnessResponse) GetSequence() uint64 {
+func (x *CallWitnessResponse) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *WitnessResponse) GetStateIndex() uint64 {
+func (x *CallWitnessResponse) GetStateIndex() uint64 {
 	if x != nil {
 		return x.StateIndex
 	}
 	return 0
 }
 
-func (x *WitnessResponse) GetResult() isWitnessResponse_Result {
+func (x *CallWitnessResponse) GetResult() isCallWitnessResponse_Result {
 	if x != nil {
 		return x.Result
 	}
 	return nil
 }
 
-func (x *WitnessResponse) GetVote() *Vote {
+func (x *CallWitnessResponse) GetVote() *Vote {
 	if x != nil {
-		if x, ok := x.Result.(*WitnessResponse_Vote); ok {
+		if x, ok := x.Result.(*CallWitnessResponse_Vote); ok {
 			return x.Vote
 		}
 	}
 	return nil
 }
 
-func (x *WitnessResponse) GetPollAnswer() *PollAnswer {
+func (x *CallWitnessResponse) GetPollAnswer() *PollAnswer {
 	if x != nil {
-		if x, ok := x.Result.(*WitnessResponse_PollAnswer); ok {
+		if x, ok := x.Result.(*CallWitnessResponse_PollAnswer); ok {
 			return x.PollAnswer
 		}
 	}
 	return nil
 }
 
-func (x *WitnessResponse) GetFetchedState() *FetchedState {
+func (x *CallWitnessResponse) GetFetchedState() *FetchedState {
 	if x != nil {
-		if x, ok := x.Result.(*WitnessResponse_FetchedState); ok {
+		if x, ok := x.Result.(*CallWitnessResponse_FetchedState); ok {
 			return x.FetchedState
 		}
 	}
 	return nil
 }
 
-type isWitnessResponse_Result interface {
-	isWitnessResponse_Result()
+type isCallWitnessResponse_Result interface {
+	isCallWitnessResponse_Result()
 }
 
-type WitnessResponse_Vote struct {
+type CallWitnessResponse_Vote struct {
 	Vote *Vote `protobuf:"bytes,4,opt,name=vote,proto3,oneof"`
 }
 
-type WitnessResponse_PollAnswer struct {
+type CallWitnessResponse_PollAnswer struct {
 	PollAnswer *PollAnswer `protobuf:"bytes,5,opt,name=poll_answer,json=pollAnswer,proto3,oneof"`
 }
 
-type WitnessResponse_FetchedState struct {
+type CallWitnessResponse_FetchedState struct {
 	FetchedState *FetchedState `protobuf:"bytes,6,opt,name=fetched_state,json=fetchedState,proto3,oneof"`
 }
 
-func (*WitnessResponse_Vote) isWitnessResponse_Result() {}
+func (*CallWitnessResponse_Vote) isCallWitnessResponse_Result() {}
 
-func (*WitnessResponse_PollAnswer) isWitnessResponse_Result() {}
+func (*CallWitnessResponse_PollAnswer) isCallWitnessResponse_Result() {}
 
-func (*WitnessResponse_FetchedState) isWitnessResponse_Result() {}
+func (*CallWitnessResponse_FetchedState) isCallWitnessResponse_Result() {}
 
 // ExtendRequest asks for a vote.
 type ExtendRequest struct {
@@ -345,7 +345,9 @@ type Vote struct {
 	// The witness's promise for states before the barrier.
 	EarlierPromise *durationpb.Duration `protobuf:"bytes,1,opt,name=earlier_promise,json=earlierPromise,proto3" json:"earlier_promise,omitempty"`
 	// An upper bound on the fence of the latest wave.
-	FenceBound    *durationpb.Duration `protobuf:"bytes,2,opt,name=fence_bound,json=fenceBound,proto3" json:"fence_bound,omitempty"`
+	FenceBound *durationpb.Duration `protobuf:"bytes,2,opt,name=fence_bound,json=fenceBound,proto3" json:"fence_bound,omitempty"`
+	// The time for which the witness still votes.
+	Allowance     *durationpb.Duration `protobuf:"bytes,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *Vote) GetEarlierPromise() *durationpb.Duration {
 func (x *Vote) GetFenceBound() *durationpb.Duration {
 	if x != nil {
 		return x.FenceBound
+	}
+	return nil
+}
+
+func (x *Vote) GetAllowance() *durationpb.Duration {
+	if x != nil {
+		return x.Allowance
 	}
 	return nil
 }
@@ -593,12 +602,183 @@ func (x *FetchedState) GetRegistryIndex() uint64 {
 	return 0
 }
 
+type GetLeaseStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeaseStatusRequest) Reset() {
+	*x = GetLeaseStatusRequest{}
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeaseStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeaseStatusRequest) ProtoMessage() {}
+
+func (x *GetLeaseStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeaseStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetLeaseStatusRequest) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_witness_service_proto_rawDescGZIP(), []int{8}
+}
+
+type GetLeaseStatusResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        *LeaseStatus           `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeaseStatusResponse) Reset() {
+	*x = GetLeaseStatusResponse{}
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeaseStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeaseStatusResponse) ProtoMessage() {}
+
+func (x *GetLeaseStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeaseStatusResponse.ProtoReflect.Descriptor instead.
+func (*GetLeaseStatusResponse) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_witness_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetLeaseStatusResponse) GetStatus() *LeaseStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// LeaseStatus is one router's view of its lease and of the fleet.
+type LeaseStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The router's newest state, without the registry and the assignments.
+	State *DesiredState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The time until the lease expires.
+	Remaining *durationpb.Duration `protobuf:"bytes,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// The lease depends on the witnesses.
+	IsExtended bool `protobuf:"varint,3,opt,name=is_extended,json=isExtended,proto3" json:"is_extended,omitempty"`
+	// The time for which the latest quorum still votes. Absent if the router has had no extension.
+	ExtensionRemaining *durationpb.Duration `protobuf:"bytes,4,opt,name=extension_remaining,json=extensionRemaining,proto3" json:"extension_remaining,omitempty"`
+	// The time since the control group last confirmed a renewal, or since the router's start.
+	ControlSilence *durationpb.Duration `protobuf:"bytes,5,opt,name=control_silence,json=controlSilence,proto3" json:"control_silence,omitempty"`
+	// The router is a witness, and votes.
+	IsVoting      bool `protobuf:"varint,6,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseStatus) Reset() {
+	*x = LeaseStatus{}
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseStatus) ProtoMessage() {}
+
+func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
+func (*LeaseStatus) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_witness_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LeaseStatus) GetState() *DesiredState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *LeaseStatus) GetRemaining() *durationpb.Duration {
+	if x != nil {
+		return x.Remaining
+	}
+	return nil
+}
+
+func (x *LeaseStatus) GetIsExtended() bool {
+	if x != nil {
+		return x.IsExtended
+	}
+	return false
+}
+
+func (x *LeaseStatus) GetExtensionRemaining() *durationpb.Duration {
+	if x != nil {
+		return x.ExtensionRemaining
+	}
+	return nil
+}
+
+func (x *LeaseStatus) GetControlSilence() *durationpb.Duration {
+	if x != nil {
+		return x.ControlSilence
+	}
+	return nil
+}
+
+func (x *LeaseStatus) GetIsVoting() bool {
+	if x != nil {
+		return x.IsVoting
+	}
+	return false
+}
+
 var File_gulmora_control_v1_witness_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\n" +
-	"(gulmora/control/v1/witness_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/history.proto\"\xd4\x02\n" +
-	"\x0eWitnessRequest\x12 \n" +
+	"(gulmora/control/v1/witness_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/history.proto\"\xd8\x02\n" +
+	"\x12CallWitnessRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vstate_index\x18\x03 \x01(\x04R\n" +
@@ -608,8 +788,8 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\x04poll\x18\x06 \x01(\v2\x1f.gulmora.control.v1.PollRequestH\x00R\x04poll\x12H\n" +
 	"\vfetch_state\x18\a \x01(\v2%.gulmora.control.v1.FetchStateRequestH\x00R\n" +
 	"fetchStateB\v\n" +
-	"\toperation\"\xb6\x02\n" +
-	"\x0fWitnessResponse\x12 \n" +
+	"\toperation\"\xba\x02\n" +
+	"\x13CallWitnessResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vstate_index\x18\x03 \x01(\x04R\n" +
@@ -621,11 +801,12 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\x06result\"\x81\x01\n" +
 	"\rExtendRequest\x12=\n" +
 	"\abarrier\x18\x01 \x01(\v2#.gulmora.control.v1.HistoryPositionR\abarrier\x121\n" +
-	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\"\x86\x01\n" +
+	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\"\xbf\x01\n" +
 	"\x04Vote\x12B\n" +
 	"\x0fearlier_promise\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x0eearlierPromise\x12:\n" +
 	"\vfence_bound\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"fenceBound\"\r\n" +
+	"fenceBound\x127\n" +
+	"\tallowance\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tallowance\"\r\n" +
 	"\vPollRequest\"\xa9\x01\n" +
 	"\n" +
 	"PollAnswer\x12=\n" +
@@ -636,9 +817,21 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\"m\n" +
 	"\fFetchedState\x126\n" +
 	"\x05state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\x05state\x12%\n" +
-	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex2h\n" +
-	"\x0eWitnessService\x12V\n" +
-	"\vCallWitness\x12\".gulmora.control.v1.WitnessRequest\x1a#.gulmora.control.v1.WitnessResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"\x17\n" +
+	"\x15GetLeaseStatusRequest\"Q\n" +
+	"\x16GetLeaseStatusResponse\x127\n" +
+	"\x06status\x18\x01 \x01(\v2\x1f.gulmora.control.v1.LeaseStatusR\x06status\"\xcc\x02\n" +
+	"\vLeaseStatus\x126\n" +
+	"\x05state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\x05state\x127\n" +
+	"\tremaining\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tremaining\x12\x1f\n" +
+	"\vis_extended\x18\x03 \x01(\bR\n" +
+	"isExtended\x12J\n" +
+	"\x13extension_remaining\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x12extensionRemaining\x12B\n" +
+	"\x0fcontrol_silence\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0econtrolSilence\x12\x1b\n" +
+	"\tis_voting\x18\x06 \x01(\bR\bisVoting2\xd9\x01\n" +
+	"\x0eWitnessService\x12^\n" +
+	"\vCallWitness\x12&.gulmora.control.v1.CallWitnessRequest\x1a'.gulmora.control.v1.CallWitnessResponse\x12g\n" +
+	"\x0eGetLeaseStatus\x12).gulmora.control.v1.GetLeaseStatusRequest\x1a*.gulmora.control.v1.GetLeaseStatusResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_witness_service_proto_rawDescOnce sync.Once
@@ -652,41 +845,52 @@ func file_gulmora_control_v1_witness_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_witness_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_witness_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_gulmora_control_v1_witness_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_gulmora_control_v1_witness_service_proto_goTypes = []any{
-	(*WitnessRequest)(nil),      // 0: gulmora.control.v1.WitnessRequest
-	(*WitnessResponse)(nil),     // 1: gulmora.control.v1.WitnessResponse
-	(*ExtendRequest)(nil),       // 2: gulmora.control.v1.ExtendRequest
-	(*Vote)(nil),                // 3: gulmora.control.v1.Vote
-	(*PollRequest)(nil),         // 4: gulmora.control.v1.PollRequest
-	(*PollAnswer)(nil),          // 5: gulmora.control.v1.PollAnswer
-	(*FetchStateRequest)(nil),   // 6: gulmora.control.v1.FetchStateRequest
-	(*FetchedState)(nil),        // 7: gulmora.control.v1.FetchedState
-	(*HistoryPosition)(nil),     // 8: gulmora.control.v1.HistoryPosition
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
-	(*DesiredState)(nil),        // 10: gulmora.control.v1.DesiredState
+	(*CallWitnessRequest)(nil),     // 0: gulmora.control.v1.CallWitnessRequest
+	(*CallWitnessResponse)(nil),    // 1: gulmora.control.v1.CallWitnessResponse
+	(*ExtendRequest)(nil),          // 2: gulmora.control.v1.ExtendRequest
+	(*Vote)(nil),                   // 3: gulmora.control.v1.Vote
+	(*PollRequest)(nil),            // 4: gulmora.control.v1.PollRequest
+	(*PollAnswer)(nil),             // 5: gulmora.control.v1.PollAnswer
+	(*FetchStateRequest)(nil),      // 6: gulmora.control.v1.FetchStateRequest
+	(*FetchedState)(nil),           // 7: gulmora.control.v1.FetchedState
+	(*GetLeaseStatusRequest)(nil),  // 8: gulmora.control.v1.GetLeaseStatusRequest
+	(*GetLeaseStatusResponse)(nil), // 9: gulmora.control.v1.GetLeaseStatusResponse
+	(*LeaseStatus)(nil),            // 10: gulmora.control.v1.LeaseStatus
+	(*HistoryPosition)(nil),        // 11: gulmora.control.v1.HistoryPosition
+	(*durationpb.Duration)(nil),    // 12: google.protobuf.Duration
+	(*DesiredState)(nil),           // 13: gulmora.control.v1.DesiredState
 }
 var file_gulmora_control_v1_witness_service_proto_depIdxs = []int32{
-	2,  // 0: gulmora.control.v1.WitnessRequest.extend:type_name -> gulmora.control.v1.ExtendRequest
-	4,  // 1: gulmora.control.v1.WitnessRequest.poll:type_name -> gulmora.control.v1.PollRequest
-	6,  // 2: gulmora.control.v1.WitnessRequest.fetch_state:type_name -> gulmora.control.v1.FetchStateRequest
-	3,  // 3: gulmora.control.v1.WitnessResponse.vote:type_name -> gulmora.control.v1.Vote
-	5,  // 4: gulmora.control.v1.WitnessResponse.poll_answer:type_name -> gulmora.control.v1.PollAnswer
-	7,  // 5: gulmora.control.v1.WitnessResponse.fetched_state:type_name -> gulmora.control.v1.FetchedState
-	8,  // 6: gulmora.control.v1.ExtendRequest.barrier:type_name -> gulmora.control.v1.HistoryPosition
-	9,  // 7: gulmora.control.v1.ExtendRequest.length:type_name -> google.protobuf.Duration
-	9,  // 8: gulmora.control.v1.Vote.earlier_promise:type_name -> google.protobuf.Duration
-	9,  // 9: gulmora.control.v1.Vote.fence_bound:type_name -> google.protobuf.Duration
-	8,  // 10: gulmora.control.v1.PollAnswer.barrier:type_name -> gulmora.control.v1.HistoryPosition
-	9,  // 11: gulmora.control.v1.PollAnswer.allowance:type_name -> google.protobuf.Duration
-	10, // 12: gulmora.control.v1.FetchedState.state:type_name -> gulmora.control.v1.DesiredState
-	0,  // 13: gulmora.control.v1.WitnessService.CallWitness:input_type -> gulmora.control.v1.WitnessRequest
-	1,  // 14: gulmora.control.v1.WitnessService.CallWitness:output_type -> gulmora.control.v1.WitnessResponse
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: gulmora.control.v1.CallWitnessRequest.extend:type_name -> gulmora.control.v1.ExtendRequest
+	4,  // 1: gulmora.control.v1.CallWitnessRequest.poll:type_name -> gulmora.control.v1.PollRequest
+	6,  // 2: gulmora.control.v1.CallWitnessRequest.fetch_state:type_name -> gulmora.control.v1.FetchStateRequest
+	3,  // 3: gulmora.control.v1.CallWitnessResponse.vote:type_name -> gulmora.control.v1.Vote
+	5,  // 4: gulmora.control.v1.CallWitnessResponse.poll_answer:type_name -> gulmora.control.v1.PollAnswer
+	7,  // 5: gulmora.control.v1.CallWitnessResponse.fetched_state:type_name -> gulmora.control.v1.FetchedState
+	11, // 6: gulmora.control.v1.ExtendRequest.barrier:type_name -> gulmora.control.v1.HistoryPosition
+	12, // 7: gulmora.control.v1.ExtendRequest.length:type_name -> google.protobuf.Duration
+	12, // 8: gulmora.control.v1.Vote.earlier_promise:type_name -> google.protobuf.Duration
+	12, // 9: gulmora.control.v1.Vote.fence_bound:type_name -> google.protobuf.Duration
+	12, // 10: gulmora.control.v1.Vote.allowance:type_name -> google.protobuf.Duration
+	11, // 11: gulmora.control.v1.PollAnswer.barrier:type_name -> gulmora.control.v1.HistoryPosition
+	12, // 12: gulmora.control.v1.PollAnswer.allowance:type_name -> google.protobuf.Duration
+	13, // 13: gulmora.control.v1.FetchedState.state:type_name -> gulmora.control.v1.DesiredState
+	10, // 14: gulmora.control.v1.GetLeaseStatusResponse.status:type_name -> gulmora.control.v1.LeaseStatus
+	13, // 15: gulmora.control.v1.LeaseStatus.state:type_name -> gulmora.control.v1.DesiredState
+	12, // 16: gulmora.control.v1.LeaseStatus.remaining:type_name -> google.protobuf.Duration
+	12, // 17: gulmora.control.v1.LeaseStatus.extension_remaining:type_name -> google.protobuf.Duration
+	12, // 18: gulmora.control.v1.LeaseStatus.control_silence:type_name -> google.protobuf.Duration
+	0,  // 19: gulmora.control.v1.WitnessService.CallWitness:input_type -> gulmora.control.v1.CallWitnessRequest
+	8,  // 20: gulmora.control.v1.WitnessService.GetLeaseStatus:input_type -> gulmora.control.v1.GetLeaseStatusRequest
+	1,  // 21: gulmora.control.v1.WitnessService.CallWitness:output_type -> gulmora.control.v1.CallWitnessResponse
+	9,  // 22: gulmora.control.v1.WitnessService.GetLeaseStatus:output_type -> gulmora.control.v1.GetLeaseStatusResponse
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_witness_service_proto_init() }
@@ -697,14 +901,14 @@ func file_gulmora_control_v1_witness_service_proto_init() {
 	file_gulmora_control_v1_desired_state_proto_init()
 	file_gulmora_control_v1_history_proto_init()
 	file_gulmora_control_v1_witness_service_proto_msgTypes[0].OneofWrappers = []any{
-		(*WitnessRequest_Extend)(nil),
-		(*WitnessRequest_Poll)(nil),
-		(*WitnessRequest_FetchState)(nil),
+		(*CallWitnessRequest_Extend)(nil),
+		(*CallWitnessRequest_Poll)(nil),
+		(*CallWitnessRequest_FetchState)(nil),
 	}
 	file_gulmora_control_v1_witness_service_proto_msgTypes[1].OneofWrappers = []any{
-		(*WitnessResponse_Vote)(nil),
-		(*WitnessResponse_PollAnswer)(nil),
-		(*WitnessResponse_FetchedState)(nil),
+		(*CallWitnessResponse_Vote)(nil),
+		(*CallWitnessResponse_PollAnswer)(nil),
+		(*CallWitnessResponse_FetchedState)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -712,7 +916,7 @@ func file_gulmora_control_v1_witness_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_witness_service_proto_rawDesc), len(file_gulmora_control_v1_witness_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

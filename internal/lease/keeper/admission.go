@@ -61,14 +61,18 @@ func (k *Keeper) ListAdmissions() ([]lease.Admission, error) {
 }
 
 // WaitUntilVisible returns nil once a client may see a response that was admitted at epoch.
+// It returns lease.ErrUnsealed if that time stays unknown.
 func (k *Keeper) WaitUntilVisible(ctx context.Context, cohort core.Cohort, epoch core.Epoch) error {
 	for {
-		published := k.published.Load()
-		holdDuration := published.GetHoldDuration(k.node.Clock.Now(), cohort, epoch)
+		published, now := k.published.Load(), k.node.Clock.Now()
+		holdDuration, timeout := published.GetHoldDuration(now, cohort, epoch), published.GetUnsealedTimeout(now)
 		if holdDuration == 0 {
 			return nil
 		}
-		if err := published.waitForReplacement(ctx, holdDuration); err != nil {
+		if timeout == 0 {
+			return lease.ErrUnsealed
+		}
+		if err := published.waitForReplacement(ctx, min(holdDuration, timeout)); err != nil {
 			return err
 		}
 	}

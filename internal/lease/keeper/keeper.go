@@ -36,7 +36,7 @@ const (
 type Callbacks struct {
 	// SampleReport returns a new report of the workers that sent a message within 2 s.
 	SampleReport func() *controlv1.SiteReport
-	// OnDesiredState receives each newer state, registry included, before any
+	// OnDesiredState receives each result of lease.Holder.GetSiteState, registry included, before any
 	// admission at its epoch. It must not modify the state.
 	OnDesiredState func(*controlv1.DesiredState)
 	// GetAccess, if set, returns RenewRequest.Access.
@@ -45,22 +45,27 @@ type Callbacks struct {
 
 // Keeper does the I/O for a router's lease.Holder.
 type Keeper struct {
-	node          *node.Node
-	client        *client.Client
-	callbacks     Callbacks
-	published     atomic.Pointer[publishedLease]
-	hasHeldLease  atomic.Bool
-	reportChanged wakeup.Signal
-	lapseCount    prometheus.Counter
+	node             *node.Node
+	client           *client.Client
+	callbacks        Callbacks
+	published        atomic.Pointer[publishedLease]
+	hasHeldLease     atomic.Bool
+	reportChanged    wakeup.Signal
+	lapseCount       prometheus.Counter
+	witnessCallCount prometheus.Counter
+	// tasks runs the handlers of other nodes' calls, and of their responses, on Run's goroutine.
+	tasks chan func()
+	// status is at most clockPollInterval old.
+	status atomic.Pointer[controlv1.LeaseStatus]
 
 	// Run's goroutine owns the remaining fields.
-	holder       *lease.Holder
-	records      *recordWriter
-	release      releaseScheduler
-	desired      *controlv1.DesiredState // The last argument of OnDesiredState.
-	leaderTerm   uint64
-	hasLease     bool
-	renewalError string // Why the last renewal failed, or empty.
+	holder               *lease.Holder
+	records              *recordWriter
+	release              releaseScheduler
+	desired              *controlv1.DesiredState // The last argument of OnDesiredState.
+	leaderTerm           uint64
+	hasLease, isExtended bool
+	renewalError         string // Why the last renewal failed, or empty.
 }
 
 type renewalResult struct {
@@ -81,6 +86,7 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 		client:        router.NewControlClient(),
 		callbacks:     callbacks,
 		reportChanged: wakeup.NewSignal(),
+		tasks:         make(chan func()),
 		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.GetRecord()),
 		records:       newRecordWriter(file, router.Logger),
 		lapseCount: metrics.NewCounter(prometheus.CounterOpts{
@@ -88,6 +94,9 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 			Help: "Times that the router's lease expired.",
 		}),
 	}
+	keeper.holder.StartWitness(router.Clock.Now())
+	keeper.status.Store(keeper.holder.GetStatus(router.Clock.Now()))
+	keeper.registerWitnessMetrics(metrics)
 	keeper.published.Store(newPublishedLease(keeper.holder.GetLease()))
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "gulmora_router_lease_remaining_seconds",
@@ -96,7 +105,7 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 	return keeper, nil
 }
 
-// HasHeldLease reports whether the control group has granted this process a lease. Any goroutine may call it.
+// HasHeldLease reports whether this process has had a grant or an extension. Any goroutine may call it.
 func (k *Keeper) HasHeldLease() bool { return k.hasHeldLease.Load() }
 
 // NotifyReportChanged makes the keeper sample a report, and send it at once if
@@ -124,14 +133,20 @@ func (k *Keeper) Run(ctx context.Context) error {
 			request, registry := k.newRequest(), k.holder.GetDesiredState().GetRegistry()
 			calls.Go(func() { wakeup.SendUnlessDone(ctx, results, k.sendRenewal(ctx, request, registry)) })
 		}
+		for _, call := range k.holder.ListWitnessCalls(k.node.Clock.Now()) {
+			calls.Go(func() { k.sendWitnessCall(ctx, call) })
+		}
 		select {
 		case <-ctx.Done():
 			k.relinquishLease(context.WithoutCancel(ctx))
 			return nil
 		case <-ticks:
-			if k.published.Load().IsPauseTimed() {
+			k.status.Store(k.holder.GetStatus(k.node.Clock.Now()))
+			if k.published.Load().IsPauseTimed() || k.holder.GetSiteState(k.node.Clock.Now()) != k.desired {
 				k.publishLease()
 			}
+		case task := <-k.tasks:
+			task()
 		case <-k.reportChanged:
 			k.holder.ObserveReport(k.callbacks.SampleReport())
 		case update := <-updates:
@@ -216,14 +231,14 @@ func (k *Keeper) handleResult(result renewalResult) {
 
 // publishLease makes the holder's state visible to the router.
 func (k *Keeper) publishLease() {
-	if desired := k.holder.GetDesiredState(); desired != k.desired {
+	if desired := k.holder.GetSiteState(k.node.Clock.Now()); desired != k.desired {
 		k.desired = desired
 		k.callbacks.OnDesiredState(desired)
 		k.records.saveRecord(k.holder.GetEpochRecord(), k.getWriteTimeout())
 		k.node.Logger.Info("desired state received", "log_index", desired.GetLogIndex(), "epoch", desired.GetEpoch(),
 			"phase", controlapi.FormatEnum(desired.GetPhase()), "target", desired.GetTarget().GetName())
 	}
-	if k.holder.HasHeldLease() {
+	if k.holder.HasHeldLease() || k.holder.GetLease().IsExtended(k.node.Clock.Now()) {
 		k.hasHeldLease.Store(true)
 	}
 	k.holder.ExtendPause(k.published.Load().getStarvation())
@@ -247,7 +262,11 @@ func (k *Keeper) logLeaseChange() {
 		k.lapseCount.Inc()
 		k.node.Logger.Warn("lease lapsed", "epoch", k.desired.GetEpoch(), "error", k.renewalError)
 	}
-	k.hasLease = hasLease
+	isExtended := k.published.Load().IsExtended(k.node.Clock.Now())
+	if isExtended && !k.isExtended {
+		k.node.Logger.Warn("lease extended by witnesses", "epoch", k.desired.GetEpoch(), "error", k.renewalError)
+	}
+	k.hasLease, k.isExtended = hasLease, isExtended
 }
 
 func (k *Keeper) relinquishLease(ctx context.Context) {

@@ -37,7 +37,7 @@ func (w *Witness) AnswerPoll(now clock.Reading) *controlv1.PollAnswer {
 	if !w.isReady {
 		return nil
 	}
-	return &controlv1.PollAnswer{Barrier: controlapi.GetBarrierPosition(w.state), BarrierIndex: w.barrierIndex, Allowance: durationpb.New(w.GetAllowance(now))}
+	return &controlv1.PollAnswer{Barrier: controlapi.GetBarrierPosition(w.state), BarrierIndex: w.barrierIndex, Allowance: durationpb.New(w.getAllowance(now))}
 }
 
 // HandlePollAnswer ignores an answer with a barrier that the witness's state lacks, because

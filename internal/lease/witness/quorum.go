@@ -1,9 +1,7 @@
 package witness
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
@@ -66,36 +64,4 @@ func intersectsQuorums(fencing *controlv1.Fencing, answered map[core.NodeName]bo
 		}
 		return 2*answerCount < len(set)
 	})
-}
-
-// Round collects the votes for one request.
-type Round struct {
-	// extension also ends the round, before the poll of any witness that restarted after its vote.
-	extension   clock.Deadline
-	promiseEnds map[core.NodeName]clock.Instant
-	// fenceBound is the earliest of the voters'.
-	fenceBound clock.Instant
-}
-
-// NewRound takes a reading from before the request is sent. length must not exceed MaxExtension.
-func NewRound(sentAt clock.Reading, length time.Duration) *Round {
-	return &Round{clock.Deadline{Start: sentAt, Duration: length}, map[core.NodeName]clock.Instant{}, math.MaxInt64}
-}
-
-// GetExtension returns the expiry that a quorum gives the lease.
-func (r *Round) GetExtension() clock.Deadline { return r.extension }
-
-// AddVote counts vote's durations from receivedAt. Their margin for clock rate also covers the caller's clock.
-func (r *Round) AddVote(receivedAt clock.Reading, voter core.NodeName, vote *controlv1.Vote) {
-	r.promiseEnds[voter] = receivedAt.Boot.Add(vote.GetEarlierPromise().AsDuration())
-	r.fenceBound = min(r.fenceBound, receivedAt.Boot.Add(vote.GetFenceBound().AsDuration()))
-}
-
-// GetNotBefore returns when no router admits at a state before the round's barrier, and whether the round is open and has a quorum.
-func (r *Round) GetNotBefore(now clock.Reading, fencing *controlv1.Fencing) (notBefore clock.Instant, hasQuorum bool) {
-	sealEnd, hasQuorum := FindSealEnd(fencing, func(member *controlv1.WitnessMember) (clock.Instant, bool) {
-		end, hasVoted := r.promiseEnds[core.NodeName(member.GetName())]
-		return end, hasVoted && !member.GetIsRemoved()
-	})
-	return max(sealEnd, r.fenceBound), hasQuorum && !r.extension.HasPassed(now)
 }

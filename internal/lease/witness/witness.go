@@ -52,11 +52,11 @@ func New(now clock.Reading, name core.NodeName) *Witness {
 	return &Witness{name: name, startedAt: now.Boot}
 }
 
-// IsReady reports whether the witness's replies count in a quorum.
-func (w *Witness) IsReady() bool { return w.isReady }
+// IsVoting reports whether the witness votes for requests at its barrier.
+func (w *Witness) IsVoting(now clock.Reading) bool { return w.isReady && !w.allowance.HasPassed(now) }
 
-// GetAllowance returns the time for which the witness still votes.
-func (w *Witness) GetAllowance(now clock.Reading) time.Duration { return w.allowance.GetRemaining(now) }
+// getAllowance returns the time for which the witness still votes.
+func (w *Witness) getAllowance(now clock.Reading) time.Duration { return w.allowance.GetRemaining(now) }
 
 // AdoptState takes a committed state that continues the previous one. Repeating a call has no effect.
 func (w *Witness) AdoptState(now clock.Reading, desired *controlv1.DesiredState) {
@@ -65,7 +65,8 @@ func (w *Witness) AdoptState(now clock.Reading, desired *controlv1.DesiredState)
 	if desired.GetEpoch() != previous.GetEpoch() || desired.GetWaveIndex() != previous.GetWaveIndex() {
 		w.fenceBound = now.Boot.Add(w.toUpperBound(desired.GetFencing().GetFenceDelay().AsDuration()))
 	}
-	w.RaiseBarrier(desired.GetFencing().GetBarrierIndex())
+	// A recovery is a barrier even if the recovered state has no witnesses.
+	w.RaiseBarrier(max(desired.GetFencing().GetBarrierIndex(), desired.GetLineage().GetRecoveryIndex()))
 }
 
 // RaiseBarrier ends the votes for states before logIndex.
@@ -88,16 +89,17 @@ func (w *Witness) ConfirmState(now, requestedAt clock.Reading) {
 func (w *Witness) Vote(now clock.Reading, request *controlv1.ExtendRequest) *controlv1.Vote {
 	length, barrier := request.GetLength().AsDuration(), request.GetBarrier()
 	hasSameBarrier := barrier.GetLogIndex() == w.barrierIndex && controlapi.IsAncestor(barrier, w.state)
-	if !w.isReady || !hasSameBarrier || w.allowance.HasPassed(now) || length > MaxExtension {
+	if !w.IsVoting(now) || !hasSameBarrier || length > MaxExtension {
 		return nil
 	}
 	w.promise = max(w.promise, now.Boot.Add(w.toUpperBound(length)))
-	return &controlv1.Vote{EarlierPromise: w.getEarlierPromise(now), FenceBound: encodeRemaining(now, w.fenceBound)}
+	return &controlv1.Vote{EarlierPromise: w.getEarlierPromise(now), FenceBound: encodeRemaining(now, w.fenceBound), Allowance: durationpb.New(w.getAllowance(now))}
 }
 
 // NewSealReport returns the witness's reply to the leader's seal.
 func (w *Witness) NewSealReport(now clock.Reading) *controlv1.SealReport {
-	return &controlv1.SealReport{IsReady: w.isReady, BarrierIndex: w.barrierIndex, EarlierPromise: w.getEarlierPromise(now)}
+	promise := encodeRemaining(now, max(w.promise, w.getAssumedPromise()))
+	return &controlv1.SealReport{IsReady: w.isReady, BarrierIndex: w.barrierIndex, EarlierPromise: w.getEarlierPromise(now), Promise: promise}
 }
 
 func (w *Witness) getEarlierPromise(now clock.Reading) *durationpb.Duration {

@@ -125,13 +125,17 @@ func (s *Stream) beginResponse() {
 func (s *Stream) releaseHold(ctx context.Context, cohort core.Cohort, epoch core.Epoch) {
 	heldAt := time.Now()
 	err := s.services.lease.WaitUntilVisible(ctx, cohort, epoch)
-	if err != nil {
+	if ctx.Err() != nil {
 		return
 	}
 	s.services.metrics.holdDuration.Observe(time.Since(heldAt).Seconds())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		s.fail(convertLeaseError(err))
 		return
 	}
 	held := s.response.hold

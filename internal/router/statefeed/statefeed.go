@@ -62,7 +62,7 @@ func (f *Feed) Publish(desired *controlv1.DesiredState) {
 func newEncoder(desired *controlv1.DesiredState, registry *controlv1.Registry, delta *controlv1.RegistryDelta) func() []byte {
 	return sync.OnceValue(func() []byte {
 		message := controlapi.CloneShallow(desired)
-		message.Registry, message.RegistryDelta = registry, delta
+		message.Registry, message.RegistryDelta, message.FleetAssignments = registry, delta, nil
 		encoded, _ := proto.Marshal(message) // Only invalid UTF-8 fails, and the state was decoded before.
 		return encoded
 	})

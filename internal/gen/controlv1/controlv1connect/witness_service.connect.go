@@ -36,12 +36,17 @@ const (
 	// WitnessServiceCallWitnessProcedure is the fully-qualified name of the WitnessService's
 	// CallWitness RPC.
 	WitnessServiceCallWitnessProcedure = "/gulmora.control.v1.WitnessService/CallWitness"
+	// WitnessServiceGetLeaseStatusProcedure is the fully-qualified name of the WitnessService's
+	// GetLeaseStatus RPC.
+	WitnessServiceGetLeaseStatusProcedure = "/gulmora.control.v1.WitnessService/GetLeaseStatus"
 )
 
 // WitnessServiceClient is a client for the gulmora.control.v1.WitnessService service.
 type WitnessServiceClient interface {
 	// CallWitness may be called by routers.
-	CallWitness(context.Context, *connect.Request[controlv1.WitnessRequest]) (*connect.Response[controlv1.WitnessResponse], error)
+	CallWitness(context.Context, *connect.Request[controlv1.CallWitnessRequest]) (*connect.Response[controlv1.CallWitnessResponse], error)
+	// GetLeaseStatus needs a viewer's credential.
+	GetLeaseStatus(context.Context, *connect.Request[controlv1.GetLeaseStatusRequest]) (*connect.Response[controlv1.GetLeaseStatusResponse], error)
 }
 
 // NewWitnessServiceClient constructs a client for the gulmora.control.v1.WitnessService service. By
@@ -55,10 +60,16 @@ func NewWitnessServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 	baseURL = strings.TrimRight(baseURL, "/")
 	witnessServiceMethods := controlv1.File_gulmora_control_v1_witness_service_proto.Services().ByName("WitnessService").Methods()
 	return &witnessServiceClient{
-		callWitness: connect.NewClient[controlv1.WitnessRequest, controlv1.WitnessResponse](
+		callWitness: connect.NewClient[controlv1.CallWitnessRequest, controlv1.CallWitnessResponse](
 			httpClient,
 			baseURL+WitnessServiceCallWitnessProcedure,
 			connect.WithSchema(witnessServiceMethods.ByName("CallWitness")),
+			connect.WithClientOptions(opts...),
+		),
+		getLeaseStatus: connect.NewClient[controlv1.GetLeaseStatusRequest, controlv1.GetLeaseStatusResponse](
+			httpClient,
+			baseURL+WitnessServiceGetLeaseStatusProcedure,
+			connect.WithSchema(witnessServiceMethods.ByName("GetLeaseStatus")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -66,18 +77,26 @@ func NewWitnessServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // witnessServiceClient implements WitnessServiceClient.
 type witnessServiceClient struct {
-	callWitness *connect.Client[controlv1.WitnessRequest, controlv1.WitnessResponse]
+	callWitness    *connect.Client[controlv1.CallWitnessRequest, controlv1.CallWitnessResponse]
+	getLeaseStatus *connect.Client[controlv1.GetLeaseStatusRequest, controlv1.GetLeaseStatusResponse]
 }
 
 // CallWitness calls gulmora.control.v1.WitnessService.CallWitness.
-func (c *witnessServiceClient) CallWitness(ctx context.Context, req *connect.Request[controlv1.WitnessRequest]) (*connect.Response[controlv1.WitnessResponse], error) {
+func (c *witnessServiceClient) CallWitness(ctx context.Context, req *connect.Request[controlv1.CallWitnessRequest]) (*connect.Response[controlv1.CallWitnessResponse], error) {
 	return c.callWitness.CallUnary(ctx, req)
+}
+
+// GetLeaseStatus calls gulmora.control.v1.WitnessService.GetLeaseStatus.
+func (c *witnessServiceClient) GetLeaseStatus(ctx context.Context, req *connect.Request[controlv1.GetLeaseStatusRequest]) (*connect.Response[controlv1.GetLeaseStatusResponse], error) {
+	return c.getLeaseStatus.CallUnary(ctx, req)
 }
 
 // WitnessServiceHandler is an implementation of the gulmora.control.v1.WitnessService service.
 type WitnessServiceHandler interface {
 	// CallWitness may be called by routers.
-	CallWitness(context.Context, *connect.Request[controlv1.WitnessRequest]) (*connect.Response[controlv1.WitnessResponse], error)
+	CallWitness(context.Context, *connect.Request[controlv1.CallWitnessRequest]) (*connect.Response[controlv1.CallWitnessResponse], error)
+	// GetLeaseStatus needs a viewer's credential.
+	GetLeaseStatus(context.Context, *connect.Request[controlv1.GetLeaseStatusRequest]) (*connect.Response[controlv1.GetLeaseStatusResponse], error)
 }
 
 // NewWitnessServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -93,10 +112,18 @@ func NewWitnessServiceHandler(svc WitnessServiceHandler, opts ...connect.Handler
 		connect.WithSchema(witnessServiceMethods.ByName("CallWitness")),
 		connect.WithHandlerOptions(opts...),
 	)
+	witnessServiceGetLeaseStatusHandler := connect.NewUnaryHandler(
+		WitnessServiceGetLeaseStatusProcedure,
+		svc.GetLeaseStatus,
+		connect.WithSchema(witnessServiceMethods.ByName("GetLeaseStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/gulmora.control.v1.WitnessService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WitnessServiceCallWitnessProcedure:
 			witnessServiceCallWitnessHandler.ServeHTTP(w, r)
+		case WitnessServiceGetLeaseStatusProcedure:
+			witnessServiceGetLeaseStatusHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -106,6 +133,10 @@ func NewWitnessServiceHandler(svc WitnessServiceHandler, opts ...connect.Handler
 // UnimplementedWitnessServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedWitnessServiceHandler struct{}
 
-func (UnimplementedWitnessServiceHandler) CallWitness(context.Context, *connect.Request[controlv1.WitnessRequest]) (*connect.Response[controlv1.WitnessResponse], error) {
+func (UnimplementedWitnessServiceHandler) CallWitness(context.Context, *connect.Request[controlv1.CallWitnessRequest]) (*connect.Response[controlv1.CallWitnessResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.WitnessService.CallWitness is not implemented"))
+}
+
+func (UnimplementedWitnessServiceHandler) GetLeaseStatus(context.Context, *connect.Request[controlv1.GetLeaseStatusRequest]) (*connect.Response[controlv1.GetLeaseStatusResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.WitnessService.GetLeaseStatus is not implemented"))
 }
