@@ -5,6 +5,8 @@ import (
 	"math"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -66,6 +68,22 @@ func describeProgress(rollout *controlv1.Rollout) string {
 	if waves == nil || rollout.Staged {
 		return ""
 	}
+	text := describeStep(rollout)
+	if isBaking(rollout) {
+		text += "; baking"
+	}
+	if waves.GetTimeLeft().AsDuration() > 0 && !isPaused(rollout) && rollout.State != controlv1.RolloutState_ROLLOUT_STATE_STALLED {
+		text += fmt.Sprintf("; about %v left", waves.TimeLeft.AsDuration())
+	}
+	return text + "."
+}
+
+// describeStep names the preparation or the latest wave.
+func describeStep(rollout *controlv1.Rollout) string {
+	waves := rollout.GetProgress()
+	if preparation := waves.GetPreparation(); preparation != nil {
+		return fmt.Sprintf("Preparing engines: %s done; %s of starts to go", formatFraction(preparation.PreparedShare), english.Plural(int(preparation.RoundCount), "round", ""))
+	}
 	text := "Before wave 1"
 	if rollout.WaveCount > 0 {
 		text = fmt.Sprintf("Wave %d", rollout.WaveCount)
@@ -74,17 +92,9 @@ func describeProgress(rollout *controlv1.Rollout) string {
 		text += fmt.Sprintf(" of about %d", waves.EstimatedWaveCount)
 	}
 	if rollout.WaveCount > 0 && waves.MovedShare == 0 {
-		text += ": the first clients are moving"
-	} else {
-		text += fmt.Sprintf(": %s of the traffic has moved", formatFraction(waves.MovedShare))
+		return text + ": the first clients are moving"
 	}
-	if isBaking(rollout) {
-		text += "; baking"
-	}
-	if waves.GetTimeLeft().AsDuration() > 0 && !isPaused(rollout) && rollout.State != controlv1.RolloutState_ROLLOUT_STATE_STALLED {
-		text += fmt.Sprintf("; about %v left", waves.TimeLeft.AsDuration())
-	}
-	return text + "."
+	return text + fmt.Sprintf(": %s of the traffic has moved", formatFraction(waves.MovedShare))
 }
 
 // describeShare returns the clients of one epoch, such as "4.1% of the traffic, 3.9% of the client IDs".

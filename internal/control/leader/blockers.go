@@ -44,6 +44,8 @@ func (a assessment) describeRollout() *controlv1.Rollout {
 		blockers = []blocker{a.newRetryBlocker()}
 	case !a.gate.Passes():
 		blockers = a.listGateBlockers()
+	case a.getPlan().Preparation.IsRunning():
+		blockers = []blocker{a.newPreparationBlocker()}
 	case rollout.GetOptions().GetStageOnly():
 		if blockers = a.listPreviewBlockers(); len(blockers) == 0 {
 			rollout.Staged, rollout.Reason = true, "staged: `gulmora rollout promote` commits it"

@@ -214,6 +214,7 @@ func (a assessment) estimateProgress() *controlv1.WaveProgress {
 	if share := a.demand.getTrafficShare(moved); share != nil {
 		progress.MovedShare = *share
 	}
+	progress.Preparation = describePreparation(plan)
 	if plan.StallReason != planner.StallNone || a.rollout.GetEpoch() == 0 && !a.gate.Passes() {
 		return progress
 	}

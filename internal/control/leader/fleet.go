@@ -57,6 +57,7 @@ func (a assessment) measureFleet() *measuredFleet {
 	a.demand.limitPrefill(&fleet.Fleet, len(desired.GetAssignments()) > 0 && !a.awaitsFirstReports(a.now), a.now)
 	a.progress.retries.markRetries(fleet, a.progress.isStalled, a.now)
 	a.markUnconfirmedWorkers(fleet)
+	fleet.completeSleepStates()
 	setLoadDurations(fleet.Workers, fleet.loadForecasts)
 	a.progress.reloads.updateWorkers(fleet, a.now)
 	return fleet
@@ -155,6 +156,9 @@ func (f *measuredFleet) addWorker(reported siteWorker, desired *controlv1.Desire
 	}
 	incoming := versions[planner.Incoming]
 	worker.LacksFiles = worker.States[planner.Incoming] == planner.StateFailed && incoming.GetStagedBytes() < f.versions[planner.Incoming].GetSizeBytes()
+	if worker.IsSingleResident {
+		worker.SleepState = newSleepState(incoming.GetLoadForecast(), versions[planner.Outgoing].GetLoadForecast())
+	}
 	f.incomingReports = append(f.incomingReports, incoming)
 	f.loadForecasts = append(f.loadForecasts, newLoadForecast(reported.report, versions))
 	f.Workers, f.workerNames = append(f.Workers, worker), append(f.workerNames, name)

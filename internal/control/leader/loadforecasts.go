@@ -25,6 +25,8 @@ type loadForecast struct {
 	swap *controlv1.LoadForecast
 	// next is the report's forecast for the incoming version or, if the worker has that loaded, for another one. It may be nil.
 	next *controlv1.LoadForecast
+	// nextRelease is WorkerReport.next_load.
+	nextRelease *controlv1.LoadForecast
 	// hasVoted means that the worker has both swapped to the incoming version and started it, so a further load of it confirms nothing.
 	hasVoted bool
 }
@@ -48,6 +50,7 @@ func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount
 		sameProfile:  report.GetNextLoad().GetDuration().AsDuration(),
 		otherVersion: forecast,
 		swap:         swap,
+		nextRelease:  report.GetNextLoad(),
 		next:         cmp.Or(next, report.GetNextLoad()),
 	}
 }
@@ -59,7 +62,7 @@ func (f *measuredFleet) listReportedExcesses() (excesses []time.Duration) {
 		var loadedDurations, otherDurations []time.Duration
 		for index, forecast := range f.loadForecasts {
 			switch duration := forecast.next.GetDuration().AsDuration(); {
-			case duration == 0 || forecast.next.GetSwaps() != swaps:
+			case duration == 0 || forecast.next.GetSwaps() != swaps || forecast.next.GetWakes():
 			case f.Workers[index].States[planner.Incoming] == planner.StateReady:
 				loadedDurations = append(loadedDurations, duration)
 			default:

@@ -35,6 +35,8 @@ type loadOptions struct {
 	siteSlotCounts map[int]int
 	utilization    float64
 	loadTime       time.Duration
+	// sleepTime, unless it is 0, lets engines sleep instead of stopping.
+	sleepTime, wakeTime time.Duration
 	// The shares of the requests that have no client ID, and that come from one client.
 	anonymousShare, busyClientShare float64
 	// dualResidentCount is how many workers of each site hold two versions.
@@ -125,6 +127,7 @@ type modelWorker struct {
 	loadCount    int
 	// hasFullDisk fails the transfer of every version but v1.
 	hasFullDisk bool
+	sleepers    modelSleepers
 	instances   []*modelInstance
 	streamCount int
 }
@@ -161,7 +164,7 @@ func newLoadedFleet(t testing.TB, options loadOptions) *loadedFleet {
 			if worker.loadTime = options.loadTime; index >= options.workerCounts[siteIndex]-options.restartingCount {
 				worker.loadTime = restartTime
 			}
-			worker.slotCount = slotCounts[siteIndex]
+			worker.slotCount, worker.sleepers = slotCounts[siteIndex], modelSleepers{sleepTime: options.sleepTime, wakeTime: options.wakeTime}
 			f.workers, f.totalSlotCount = append(f.workers, worker), f.totalSlotCount+worker.slotCount
 		}
 		f.sampleSite(siteIndex)
@@ -226,13 +229,19 @@ func (f *loadedFleet) reconcileWorker(worker *modelWorker) {
 			return false
 		}
 		instance.drainStart = cmp.Or(instance.drainStart, now)
-		return !instance.isLoaded || instance.streamCount == 0 && now.Sub(instance.drainStart) >= drainDelay
+		isUnloaded := !instance.isLoaded || instance.streamCount == 0 && now.Sub(instance.drainStart) >= drainDelay
+		if isUnloaded {
+			worker.sleepers.unloadInstance(instance, now)
+		}
+		return isUnloaded
 	})
+	defer worker.reconcileSleepers(f.sites[worker.siteIndex].holder.GetDesiredState())
 	for _, version := range planned {
 		switch instance := worker.findInstance(version); {
 		case instance == nil:
 			if len(worker.instances) < len(planned) {
-				instance = &modelInstance{worker: worker, version: version, readyAt: now.Add(worker.getLoadTime() + worker.extraLoadTime), fails: version == worker.failingVersion}
+				readyAt := worker.sleepers.beginLoad(version, worker.getLoadTime()+worker.extraLoadTime, now)
+				instance = &modelInstance{worker: worker, version: version, readyAt: readyAt, fails: version == worker.failingVersion}
 				worker.instances, worker.loadCount = append(worker.instances, instance), worker.loadCount+1
 				if version == worker.failedTarget {
 					worker.failedTarget = ""
@@ -260,7 +269,7 @@ func (f *loadedFleet) crashWorker(worker *modelWorker, downtime time.Duration) {
 	for _, instance := range worker.instances {
 		instance.drainStart = f.now.Boot
 	}
-	worker.instances, worker.restartsAt = nil, f.now.Boot.Add(downtime)
+	worker.instances, worker.sleepers.versions, worker.restartsAt = nil, nil, f.now.Boot.Add(downtime)
 }
 
 func (f *loadedFleet) sampleSite(siteIndex int) {
@@ -275,7 +284,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 			continue
 		}
 		reported := &controlv1.WorkerReport{Name: worker.name, SingleResident: !worker.holdsTwoVersions, Binary: &controlv1.Binary{ClusterVersion: core.LatestClusterVersion}}
-		reported.NextLoad = &controlv1.LoadForecast{Duration: durationpb.New(worker.getLoadTime())}
+		reported.NextLoad = worker.forecastLoad("")
 		reported.RetainsPrevious = worker.holdsTwoVersions && controlapi.FindAssignment(desired, worker.name) != nil
 		for _, version := range []*controlv1.Version{desired.GetCurrent(), desired.GetPrevious(), desired.GetTarget()} {
 			if version != nil {
@@ -290,7 +299,7 @@ func (f *loadedFleet) sampleSite(siteIndex int) {
 }
 
 func (f *loadedFleet) describeVersion(worker *modelWorker, version *controlv1.Version) *controlv1.WorkerVersion {
-	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, StagedBytes: version.GetSizeBytes(), LoadForecast: &controlv1.LoadForecast{Duration: durationpb.New(worker.getLoadTime())}}
+	described := &controlv1.WorkerVersion{Digest: version.GetDigest(), State: verified, StagedBytes: version.GetSizeBytes(), LoadForecast: worker.forecastLoad(version.GetName())}
 	switch instance := worker.findInstance(version.GetName()); {
 	case worker.hasFullDisk && version.GetName() != "v1":
 		described.State, described.StagedBytes, described.Error = failed, 0, "the disk is full"

@@ -66,7 +66,9 @@ func (t *reloadTracker) updateWorkers(fleet *measuredFleet, now clock.Instant) {
 	}
 	if len(excesses) > 0 {
 		for index := range fleet.Workers {
-			fleet.Workers[index].LoadDuration += max(excesses[len(excesses)/2], 0)
+			if worker := &fleet.Workers[index]; !worker.HasSleeper[planner.Incoming] { // A wake does not depend on how long the version takes to load.
+				worker.LoadDuration += max(excesses[len(excesses)/2], 0)
+			}
 		}
 	}
 }

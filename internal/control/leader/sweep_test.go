@@ -22,6 +22,14 @@ func newSwapOptions(utilization float64) loadOptions {
 	return loadOptions{workerCounts: slices.Repeat([]int{10}, 6), slotCount: 32, utilization: utilization, loadTime: 4 * time.Second, prefillShare: 0.3, anonymousShare: 1}
 }
 
+// newSleepOptions returns 6 sites of 8 workers that restart for each release, and sleep and wake in 4 s each.
+func newSleepOptions(utilization float64) loadOptions {
+	options := newSwapOptions(utilization)
+	options.workerCounts, options.slotCount = slices.Repeat([]int{8}, 6), 40
+	options.loadTime, options.sleepTime, options.wakeTime = restartTime, 4*time.Second, 4*time.Second
+	return options
+}
+
 // cutoverResult describes one rollout or rollback, until the fleet has settled.
 type cutoverResult struct {
 	isStalled bool
@@ -74,6 +82,15 @@ func listSweepCases() map[string]loadOptions {
 			cases[fmt.Sprintf("no-ids/%d%%/%03ds", percent, seconds)] = options
 			options.anonymousShare = 0
 			cases[fmt.Sprintf("ids/%d%%/%03ds", percent, seconds)] = options
+		}
+	}
+	for _, percent := range []int{40, 55, 65, 80, 90} {
+		for _, seconds := range []int{4, 17} {
+			options := newSleepOptions(float64(percent) / 100)
+			options.sleepTime = time.Duration(seconds) * time.Second
+			cases[fmt.Sprintf("sleep/no-ids/%d%%/%02ds", percent, seconds)] = options
+			options.anonymousShare = 0
+			cases[fmt.Sprintf("sleep/ids/%d%%/%02ds", percent, seconds)] = options
 		}
 	}
 	for name, edit := range map[string]func(*loadOptions){

@@ -18,7 +18,7 @@ func (p *planner) isFailureGeneral() bool {
 		}
 		return !hasUntriedWorker || len(slices.DeleteFunc(workers, func(worker *Worker) bool { return !worker.HasFailedToLoad() })) >= generalFailureCount
 	}
-	return p.sumSlots(matchPlanned(Incoming)) == 0 && hasFailedAmong(matchAll) || slices.ContainsFunc(p.listUnprovenSites(), func(siteIndex int) bool {
+	return p.sumSlots(matchPlanned(Incoming))+p.sumSlots(matchIncomingSleeper) == 0 && hasFailedAmong(matchAll) || slices.ContainsFunc(p.listUnprovenSites(), func(siteIndex int) bool {
 		return hasFailedAmong(func(worker *Worker) bool { return worker.SiteIndex == siteIndex })
 	})
 }

@@ -93,6 +93,7 @@ type Worker struct {
 	LoadDuration time.Duration
 	// PhaseDuration is how long the worker has been draining for Incoming, or loading it.
 	PhaseDuration time.Duration
+	SleepState
 }
 
 func (w *Worker) isReady(role Role) bool {

@@ -78,6 +78,8 @@ type Plan struct {
 	AwaitsConfirmation bool
 	// UntriedSiteIndexes has the sites in which a worker must load Incoming before the first wave.
 	UntriedSiteIndexes []int
+	// Preparation is the zero value unless the plan starts engines that then sleep.
+	Preparation Preparation
 	// RoundCount is how many times workers must load before the last cohort can move.
 	RoundCount int
 	// TimeLeft is the expected time until then.
@@ -122,7 +124,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	allocator := allocator{p}
 	allocator.packRetiredVersion()
 	allocator.keepReserve(Retired)
-	if isFinal := allocator.prove(&plan, step); !isFinal {
+	if isFinal := allocator.prepare(&plan, step) || allocator.prove(&plan, step); !isFinal {
 		allocator.move(&plan, step)
 	}
 	if stallReason != StallFailure && p.hasStandingQueue() {

@@ -106,6 +106,9 @@ func (p *planner) newProjection(margin margin, isOptimistic bool) projection {
 
 func (p *planner) newReload(worker *Worker) reload {
 	result := reload{slots: worker.Slots, drainTime: p.getDrainTime(worker.UnmovableStreamCount), loadTime: max(worker.LoadDuration, p.minLoadDuration).Seconds()}
+	if worker.HasSleeper[Incoming] {
+		result.loadTime = worker.LoadDuration.Seconds() // Other workers' starts say nothing about a wake.
+	}
 	if worker.States[Outgoing] < StateDraining {
 		result.drainTime = 0
 	}

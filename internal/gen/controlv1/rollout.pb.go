@@ -710,7 +710,9 @@ type WaveProgress struct {
 	// Committed and remaining waves, or 0 if unknown.
 	EstimatedWaveCount uint32 `protobuf:"varint,2,opt,name=estimated_wave_count,json=estimatedWaveCount,proto3" json:"estimated_wave_count,omitempty"`
 	// Until every client has moved and the bake has passed. Absent while the gate does not pass, or if no plan fits.
-	TimeLeft      *durationpb.Duration `protobuf:"bytes,3,opt,name=time_left,json=timeLeft,proto3" json:"time_left,omitempty"`
+	TimeLeft *durationpb.Duration `protobuf:"bytes,3,opt,name=time_left,json=timeLeft,proto3" json:"time_left,omitempty"`
+	// Present while new engines are started and put to sleep, before any client moves.
+	Preparation   *PreparationProgress `protobuf:"bytes,110,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,67 @@ func (x *WaveProgress) GetTimeLeft() *durationpb.Duration {
 	return nil
 }
 
+func (x *WaveProgress) GetPreparation() *PreparationProgress {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
+type PreparationProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slots that can serve the version without a start, as a share of those that the cutover needs.
+	PreparedShare float64 `protobuf:"fixed64,1,opt,name=prepared_share,json=preparedShare,proto3" json:"prepared_share,omitempty"`
+	// The starts that must still follow each other, the running ones included.
+	RoundCount    uint32 `protobuf:"varint,2,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparationProgress) Reset() {
+	*x = PreparationProgress{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparationProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparationProgress) ProtoMessage() {}
+
+func (x *PreparationProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparationProgress.ProtoReflect.Descriptor instead.
+func (*PreparationProgress) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PreparationProgress) GetPreparedShare() float64 {
+	if x != nil {
+		return x.PreparedShare
+	}
+	return 0
+}
+
+func (x *PreparationProgress) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
 type RolloutOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Do not commit until PromoteRollout.
@@ -796,7 +859,7 @@ type RolloutOptions struct {
 
 func (x *RolloutOptions) Reset() {
 	*x = RolloutOptions{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +871,7 @@ func (x *RolloutOptions) String() string {
 func (*RolloutOptions) ProtoMessage() {}
 
 func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[6]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +884,7 @@ func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutOptions.ProtoReflect.Descriptor instead.
 func (*RolloutOptions) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{6}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RolloutOptions) GetStageOnly() bool {
@@ -912,7 +975,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +987,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1000,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Action) GetActor() string {
@@ -966,7 +1029,7 @@ type SiteShare struct {
 
 func (x *SiteShare) Reset() {
 	*x = SiteShare{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1041,7 @@ func (x *SiteShare) String() string {
 func (*SiteShare) ProtoMessage() {}
 
 func (x *SiteShare) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1054,7 @@ func (x *SiteShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteShare.ProtoReflect.Descriptor instead.
 func (*SiteShare) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteShare) GetSite() string {
@@ -1075,12 +1138,17 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\x12slowest_site_share\x18\x03 \x01(\x01R\x10slowestSiteShare\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x1d\n" +
 	"\n" +
-	"limited_by\x18\x05 \x01(\tR\tlimitedBy\"\x99\x01\n" +
+	"limited_by\x18\x05 \x01(\tR\tlimitedBy\"\xe4\x01\n" +
 	"\fWaveProgress\x12\x1f\n" +
 	"\vmoved_share\x18\x01 \x01(\x01R\n" +
 	"movedShare\x120\n" +
 	"\x14estimated_wave_count\x18\x02 \x01(\rR\x12estimatedWaveCount\x126\n" +
-	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\"\xce\x03\n" +
+	"\ttime_left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12I\n" +
+	"\vpreparation\x18n \x01(\v2'.gulmora.control.v1.PreparationProgressR\vpreparation\"]\n" +
+	"\x13PreparationProgress\x12%\n" +
+	"\x0eprepared_share\x18\x01 \x01(\x01R\rpreparedShare\x12\x1f\n" +
+	"\vround_count\x18\x02 \x01(\rR\n" +
+	"roundCount\"\xce\x03\n" +
 	"\x0eRolloutOptions\x12\x1d\n" +
 	"\n" +
 	"stage_only\x18\x01 \x01(\bR\tstageOnly\x12\x16\n" +
@@ -1128,7 +1196,7 @@ func file_gulmora_control_v1_rollout_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_rollout_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(RolloutKind)(0),              // 0: gulmora.control.v1.RolloutKind
 	(RolloutState)(0),             // 1: gulmora.control.v1.RolloutState
@@ -1138,45 +1206,47 @@ var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(*LaggingCohorts)(nil),        // 5: gulmora.control.v1.LaggingCohorts
 	(*StagingProgress)(nil),       // 6: gulmora.control.v1.StagingProgress
 	(*WaveProgress)(nil),          // 7: gulmora.control.v1.WaveProgress
-	(*RolloutOptions)(nil),        // 8: gulmora.control.v1.RolloutOptions
-	(*Action)(nil),                // 9: gulmora.control.v1.Action
-	(*SiteShare)(nil),             // 10: gulmora.control.v1.SiteShare
-	(*BakeEvidence)(nil),          // 11: gulmora.control.v1.BakeEvidence
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*PreparationProgress)(nil),   // 8: gulmora.control.v1.PreparationProgress
+	(*RolloutOptions)(nil),        // 9: gulmora.control.v1.RolloutOptions
+	(*Action)(nil),                // 10: gulmora.control.v1.Action
+	(*SiteShare)(nil),             // 11: gulmora.control.v1.SiteShare
+	(*BakeEvidence)(nil),          // 12: gulmora.control.v1.BakeEvidence
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_gulmora_control_v1_rollout_proto_depIdxs = []int32{
 	0,  // 0: gulmora.control.v1.Rollout.kind:type_name -> gulmora.control.v1.RolloutKind
 	1,  // 1: gulmora.control.v1.Rollout.state:type_name -> gulmora.control.v1.RolloutState
-	8,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	9,  // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
-	9,  // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
-	9,  // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
-	9,  // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
-	10, // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
+	9,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	10, // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
+	10, // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
+	10, // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
+	10, // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
+	11, // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
 	7,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
-	9,  // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
-	9,  // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
-	11, // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
+	10, // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
+	10, // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
+	12, // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
 	6,  // 12: gulmora.control.v1.Rollout.staging:type_name -> gulmora.control.v1.StagingProgress
-	9,  // 13: gulmora.control.v1.Rollout.paused:type_name -> gulmora.control.v1.Action
+	10, // 13: gulmora.control.v1.Rollout.paused:type_name -> gulmora.control.v1.Action
 	4,  // 14: gulmora.control.v1.Rollout.waves:type_name -> gulmora.control.v1.Wave
-	12, // 15: gulmora.control.v1.Rollout.bake_time_left:type_name -> google.protobuf.Duration
+	13, // 15: gulmora.control.v1.Rollout.bake_time_left:type_name -> google.protobuf.Duration
 	3,  // 16: gulmora.control.v1.Rollout.upload:type_name -> gulmora.control.v1.Upload
-	13, // 17: gulmora.control.v1.Wave.committed_at:type_name -> google.protobuf.Timestamp
-	13, // 18: gulmora.control.v1.Wave.activated_at:type_name -> google.protobuf.Timestamp
+	14, // 17: gulmora.control.v1.Wave.committed_at:type_name -> google.protobuf.Timestamp
+	14, // 18: gulmora.control.v1.Wave.activated_at:type_name -> google.protobuf.Timestamp
 	5,  // 19: gulmora.control.v1.Wave.lagging:type_name -> gulmora.control.v1.LaggingCohorts
-	12, // 20: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
-	12, // 21: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
-	12, // 22: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
-	12, // 23: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
-	12, // 24: gulmora.control.v1.RolloutOptions.max_delay:type_name -> google.protobuf.Duration
-	13, // 25: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 20: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
+	13, // 21: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
+	8,  // 22: gulmora.control.v1.WaveProgress.preparation:type_name -> gulmora.control.v1.PreparationProgress
+	13, // 23: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
+	13, // 24: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
+	13, // 25: gulmora.control.v1.RolloutOptions.max_delay:type_name -> google.protobuf.Duration
+	14, // 26: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_rollout_proto_init() }
@@ -1185,14 +1255,14 @@ func file_gulmora_control_v1_rollout_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_bake_proto_init()
-	file_gulmora_control_v1_rollout_proto_msgTypes[6].OneofWrappers = []any{}
+	file_gulmora_control_v1_rollout_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_rollout_proto_rawDesc), len(file_gulmora_control_v1_rollout_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,296 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// extraStartShare of the required slots is started in addition, so that a failed start or the noise of the load costs no further round.
+	extraStartShare = 0.04
+	// Starts are aborted once Outgoing's slots fall below minServedShare of the mean demand, or its requests wait for maxPreparationDelay.
+	// Random arrivals reach neither, which matters because each abort loses a start.
+	minServedShare      = 0.95
+	maxPreparationDelay = time.Second
+)
+
+// Preparation is the progress of a release whose engines are started and put to sleep before any client moves.
+type Preparation struct {
+	// PreparedSlots can serve Incoming without a start, and the preparation ends when they reach RequiredSlots.
+	PreparedSlots, RequiredSlots float64
+	// RoundCount is how many starts must still follow each other, and TimeLeft is their duration.
+	RoundCount int
+	TimeLeft   time.Duration
+}
+
+// IsRunning is false for a plan that prepares nothing.
+func (p Preparation) IsRunning() bool { return p.RoundCount > 0 }
+
+// preparer computes the preparation phase of one Plan.
+type preparer struct {
+	allocator
+	// keptSlots serve Outgoing. They include no margin for the loss of a site, because the other workers return within one wake.
+	keptSlots float64
+	// requiredSlots do include it, because after the cutover further capacity takes a start.
+	requiredSlots float64
+	// targetSlots are started, and are at least requiredSlots.
+	targetSlots float64
+}
+
+// prepare lets spare workers take turns to start Incoming's engine, while all clients stay on Outgoing. It returns false, and changes
+// nothing, if the release needs no preparation, if enough workers are prepared, or if no further one can be.
+func (a allocator) prepare(plan *Plan, step nextStep) (isFinal bool) {
+	if !a.needsPreparation(plan.StallReason, step) {
+		return false
+	}
+	p := a.newPreparer()
+	preparedSlots := p.sumSlots((*Worker).isPrepared)
+	if preparedSlots >= p.requiredSlots {
+		return false
+	}
+	preparation := p.estimatePreparation()
+	if !preparation.IsRunning() {
+		return false
+	}
+	p.returnFailedWorkers()
+	if !p.relieveOutgoing() {
+		p.startEngines()
+		p.returnPreparedWorkers()
+	}
+	*plan = Plan{Workers: a.Workers, Preparation: preparation, RoundCount: 1, TimeLeft: preparation.TimeLeft + p.getSwitchDuration()}
+	return true
+}
+
+// needsPreparation is false for a rollback whose waves fit, and for a forced step from a failing version, because both relieve clients sooner.
+func (p *planner) needsPreparation(stallReason StallReason, step nextStep) bool {
+	isUrgent := p.IsRollback && stallReason != StallLoad || step.isForced && (p.MustShed || p.Slowdown > 1)
+	if !p.isFirstWave() || p.remaining.IsEmpty() || p.IsHeld || stallReason == StallFailure || isUrgent {
+		return false
+	}
+	return p.sumSlots(func(worker *Worker) bool { return worker.CanSleep }) > 0 && p.sumSlots((*Worker).loadsInPlace) < max(p.totalStreams, 1)
+}
+
+// newPreparer uses the mean demand, because a round outlasts its noise.
+func (a allocator) newPreparer() *preparer {
+	demand, totalSlots := a.SumDemand(a.remaining).Smoothed, a.sumSlots(matchAll)
+	// A shortage after the cutover lasts as long as a start, however many workers wake in seconds.
+	restarting := *a.planner
+	for _, worker := range a.listWorkers(func(worker *Worker) bool { return !worker.isPrepared() }) {
+		restarting.reloadTime = max(restarting.reloadTime, worker.LoadDuration.Seconds())
+	}
+	p := &preparer{allocator: a, keptSlots: a.newMinimalMargin(routineDelay).getSlots(demand), requiredSlots: restarting.newPreferredMargin().getSlots(demand)}
+	if totalSlots-p.keptSlots < a.getLargestWorkerSlots(matchAll) {
+		p.keptSlots = max(a.newFallbackMargin().getSlots(demand), demand*(1+minSlackShare))
+	}
+	if a.ShouldWithdraw {
+		p.requiredSlots = totalSlots // No wave is near, and the load at that time is unknown.
+	}
+	p.targetSlots = max(p.requiredSlots*(1+extraStartShare), a.getEqualShareSlots())
+	return p
+}
+
+// getSwitchDuration returns the longest sleep and wake.
+func (p *planner) getSwitchDuration() (duration time.Duration) {
+	for index := range p.Workers {
+		duration = max(duration, p.Workers[index].SwitchDuration)
+	}
+	return duration
+}
+
+// isOnTime reports whether the worker is starting Incoming, and is not so late that another one should replace it.
+func (p *preparer) isOnTime(worker *Worker) bool { return worker.IsStarting() && p.isOnTrial(worker) }
+
+// getMissingSlots returns the slots that have yet to begin their start.
+func (p *preparer) getMissingSlots() float64 {
+	return p.targetSlots - p.sumSlots((*Worker).isPrepared) - p.sumSlots(p.isOnTime)
+}
+
+// listCandidates returns the workers that serve Outgoing and may start Incoming once they have its files. Those that cannot
+// sleep never return, so they follow all others, and only if the fleet is then prepared for its load.
+func (p *preparer) listCandidates() []*Worker {
+	isBarred, hasLoaded := p.listBarredSites(), p.hasLoadedIncoming()
+	unprepared := p.listWorkers(func(worker *Worker) bool {
+		// A transfer that outlasts a whole start may never end.
+		isUsable := matchVerified(worker) || worker.States[Incoming] == StateIncomplete && !hasLoaded
+		return worker.Assignment == Outgoing && worker.isPlanned(Outgoing) && !worker.isPrepared() && isUsable && (worker.IsRetry || !isBarred[worker.SiteIndex])
+	})
+	if sleeping := slices.DeleteFunc(slices.Clone(unprepared), func(worker *Worker) bool { return !worker.CanSleep }); len(sleeping) > 0 || p.ShouldWithdraw {
+		return sleeping
+	}
+	finalSlots := p.sumSlots((*Worker).isPrepared) + p.sumSlots(p.isOnTime) + p.getSpareSlots() + p.sumSlots((*Worker).canSleepIncoming)
+	if finalSlots < p.keptSlots {
+		return nil
+	}
+	return unprepared
+}
+
+// listBarredSites reports, for each site, whether Incoming has failed so often there or in the fleet, without any success, that only retries may start it.
+func (p *preparer) listBarredSites() []bool {
+	failureCounts, totalCount := make([]int, len(p.Sites)), 0
+	for _, worker := range p.listWorkers((*Worker).HasFailedToLoad) {
+		failureCounts[worker.SiteIndex]++
+		totalCount++
+	}
+	isFleetBarred := totalCount >= generalFailureCount && !p.hasLoadedIncoming()
+	isBarred := make([]bool, len(p.Sites))
+	for index, site := range p.Sites {
+		isBarred[index] = isFleetBarred || !site.HasLoadedIncoming && failureCounts[index] >= generalFailureCount
+	}
+	return isBarred
+}
+
+func (p *preparer) hasLoadedIncoming() bool {
+	return slices.ContainsFunc(p.Sites, func(site Site) bool { return site.HasLoadedIncoming })
+}
+
+// getSpareSlots returns the slots that Outgoing can give up once the returning workers have woken.
+func (p *preparer) getSpareSlots() float64 {
+	return p.sumSlots((*Worker).servesOutgoingSoon) - p.keptSlots
+}
+
+// returnFailedWorkers frees their share of the spare slots for other workers.
+func (p *preparer) returnFailedWorkers() {
+	for _, worker := range p.listWorkers(matchFailedLoad) {
+		worker.Assignment = Outgoing
+	}
+}
+
+// relieveOutgoing returns workers if the load has outgrown Outgoing, first those that lose the least. It reports whether that is so.
+func (p *preparer) relieveOutgoing() (isShort bool) {
+	demand, slots := p.SumDemand(p.remaining), p.sumSlots((*Worker).servesOutgoingSoon)
+	if slots >= minServedShare*demand.Smoothed && p.getCurrentDelay() <= maxPreparationDelay {
+		return false
+	}
+	getLoss := func(worker *Worker) time.Duration {
+		switch {
+		case worker.States[Outgoing] >= StateDraining:
+			return 0
+		case !worker.HasSleeper[Outgoing]:
+			return worker.LoadDuration + worker.PhaseDuration
+		case worker.canSleepIncoming():
+			return time.Nanosecond
+		case worker.isPrepared():
+			return worker.LoadDuration
+		default:
+			return worker.PhaseDuration
+		}
+	}
+	workers := p.listWorkers(func(worker *Worker) bool {
+		return worker.IsSingleResident && worker.Assignment == Incoming && !worker.HasStaleReport
+	})
+	slices.SortStableFunc(workers, func(first, second *Worker) int { return cmp.Compare(getLoss(first), getLoss(second)) })
+	neededSlots := max(p.keptSlots, demand.GetStreamCount()*(1+minSlackShare))
+	for _, worker := range workers {
+		// A worker that must start Outgoing again relieves it no sooner than those that are doing so already.
+		if slots < neededSlots && (worker.States[Outgoing] >= StateDraining || worker.HasSleeper[Outgoing] || p.sumSlots(matchPlanned(Outgoing)) < neededSlots) {
+			worker.Assignment, slots = Outgoing, slots+worker.Slots
+		}
+	}
+	return true
+}
+
+// startEngines gives Incoming the workers that Outgoing can spare now, evenly over the sites. A site that has the files before
+// the others takes only its share of the spare slots, so that its requests do not spill over the links that carry the transfer.
+func (p *preparer) startEngines() {
+	candidates := p.listCandidates()
+	isTransferring := p.IsBlocked && slices.ContainsFunc(candidates, func(worker *Worker) bool { return !matchVerified(worker) })
+	candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool { return !worker.isReady(Outgoing) || !matchVerified(worker) })
+	totalSlots, servingSlots := p.sumSlotsBySite(matchAll), p.sumSlotsBySite((*Worker).servesOutgoingSoon)
+	startedSlots := p.sumSlotsBySite(func(worker *Worker) bool { return worker.isPrepared() || p.isOnTime(worker) })
+	compareWorkers := func(first, second *Worker) int {
+		a, b := first.SiteIndex, second.SiteIndex
+		return cmp.Or(
+			compareTrueFirst(first.IsRetry, second.IsRetry), compareTrueFirst(startedSlots[a] == 0, startedSlots[b] == 0),
+			cmp.Compare(servingSlots[b]/totalSlots[b], servingSlots[a]/totalSlots[a]), cmp.Compare(startedSlots[a]/totalSlots[a], startedSlots[b]/totalSlots[b]),
+			cmp.Compare(first.UnmovableStreamCount, second.UnmovableStreamCount))
+	}
+	// Routers put migrations on a site's first workers, so releasing the last ones moves no stream twice.
+	slices.Reverse(candidates)
+	spareSlots := p.sumSlots(matchReady(Outgoing)) - max(p.keptSlots, p.SumDemand(p.remaining).Current)
+	keptShare := p.keptSlots / p.sumSlots(matchAll)
+	for missingSlots := p.getMissingSlots(); ; {
+		candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
+			site := worker.SiteIndex
+			return worker.Assignment == Incoming || worker.Slots > spareSlots || missingSlots <= 0 && startedSlots[site] > 0 ||
+				isTransferring && servingSlots[site] <= keptShare*totalSlots[site]
+		})
+		if len(candidates) == 0 {
+			return
+		}
+		worker := slices.MinFunc(candidates, compareWorkers)
+		p.assignIncoming(worker)
+		spareSlots, missingSlots = spareSlots-worker.Slots, missingSlots-worker.Slots
+		servingSlots[worker.SiteIndex] -= worker.Slots
+		startedSlots[worker.SiteIndex] += worker.Slots
+	}
+}
+
+func compareTrueFirst(first, second bool) int {
+	switch {
+	case first == second:
+		return 0
+	case first:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// returnPreparedWorkers puts as many new engines to sleep as further starts need. The others stay awake for the cutover.
+func (p *preparer) returnPreparedWorkers() {
+	deficit := min(p.getMissingSlots(), sumWorkerSlots(p.listCandidates()))
+	if deficit <= 0 {
+		return
+	}
+	deficit = max(deficit, p.getLargestWorkerSlots(matchAll)) - p.getSpareSlots()
+	for _, worker := range p.listWorkers((*Worker).canSleepIncoming) {
+		if deficit > 0 {
+			worker.Assignment, deficit = Outgoing, deficit-worker.Slots
+		}
+	}
+}
+
+// turn is a share of the spare slots, in which one start follows another.
+type turn struct {
+	// seconds is when the latest start ends.
+	seconds, slots float64
+	roundCount     int
+	// isReusable means that the worker then returns to Outgoing.
+	isReusable bool
+}
+
+// estimatePreparation projects the turns until enough workers are prepared, or no further one can be.
+func (p *preparer) estimatePreparation() Preparation {
+	result := Preparation{PreparedSlots: p.sumSlots((*Worker).isPrepared), RequiredSlots: p.requiredSlots}
+	var turns []turn
+	for _, worker := range p.listWorkers(p.isOnTime) {
+		seconds := worker.estimateLoadTimeLeft()
+		if worker.IsDraining() {
+			seconds = p.newReload(worker).getDuration()
+		}
+		turns = append(turns, turn{seconds, worker.Slots, 1, worker.CanSleep})
+	}
+	candidates := p.listCandidates()
+	spareSlots := p.getSpareSlots() + p.sumSlots((*Worker).canSleepIncoming) + p.sumSlots(func(worker *Worker) bool { return matchFailedLoad(worker) && worker.HasSleeper[Outgoing] })
+	addTurns := func(seconds float64, roundCount int) {
+		for ; len(candidates) > 0 && candidates[0].Slots <= spareSlots; candidates = candidates[1:] {
+			worker := candidates[0]
+			turns, spareSlots = append(turns, turn{seconds + p.newReload(worker).getDuration(), worker.Slots, roundCount + 1, worker.CanSleep}), spareSlots-worker.Slots
+		}
+	}
+	addTurns(0, 0)
+	slices.SortStableFunc(turns, func(first, second turn) int { return cmp.Compare(first.seconds, second.seconds) })
+	preparedSlots, switchSeconds := result.PreparedSlots, assignmentDelay+p.getSwitchDuration().Seconds()
+	for ; len(turns) > 0 && preparedSlots < p.requiredSlots; turns = turns[1:] {
+		ended := turns[0]
+		preparedSlots += ended.slots
+		result.RoundCount, result.TimeLeft = max(result.RoundCount, ended.roundCount), max(result.TimeLeft, toDuration(ended.seconds))
+		if ended.isReusable {
+			spareSlots += ended.slots
+			addTurns(ended.seconds+switchSeconds, ended.roundCount)
+		}
+	}
+	result.RequiredSlots = min(result.RequiredSlots, preparedSlots)
+	return result
+}
