@@ -25,7 +25,7 @@ func (s *server) waitUntilReady(ctx context.Context) error {
 			_, healthError = queryPath(ctx, candidate, s.config.HealthPath)
 		}
 		if healthError == nil {
-			return s.bindEndpoint(ctx, candidate)
+			return cmp.Or(s.bindEndpoint(ctx, candidate), s.checkOtherListeners())
 		}
 		select {
 		case <-s.process.Exited():
@@ -64,7 +64,7 @@ func (s *server) bindEndpoint(ctx context.Context, candidate endpoint) error {
 		s.model.ContextLength = cmp.Or(s.model.ContextLength, model.ContextLength)
 	}
 	s.endpoint, s.dial, s.transport = candidate, candidate.dial, newTransport(candidate)
-	return s.checkOtherListeners()
+	return nil
 }
 
 func listModels(ctx context.Context, server endpoint) ([]modelEntry, error) {
