@@ -17,4 +17,5 @@
 //     can acknowledge that the previous epoch is released.
 //  7. Call StartWitness first. After every event, and at short intervals, send the result of ListWitnessCalls.
 //     Pass other routers' calls to HandleWitnessRequest, and their responses to HandleWitnessResponse, followed by step 4.
+//  8. Likewise send the result of ListVoterCalls, and pass each outcome to HandleVoterResponse.
 package lease

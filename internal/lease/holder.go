@@ -61,6 +61,8 @@ type Holder struct {
 	reports             reportEncoder
 	peers               peerState
 	outage              outageState
+	voters              voterState
+	blocks              blockState
 }
 
 // pendingRequest is a renewal that has no response yet.
@@ -70,6 +72,7 @@ type pendingRequest struct {
 	wave waveID
 	// logIndex is that of the holder's position at sentAt.
 	logIndex uint64
+	voters   []string
 }
 
 // NewHolder returns a Holder without a lease. record is what an earlier
@@ -153,7 +156,7 @@ func (h *Holder) Relinquish() {
 func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *controlv1.RenewRequest {
 	h.sequence++
 	position := controlapi.GetPosition(h.record, h.desired)
-	h.pendingRequests[h.sequence] = pendingRequest{sentAt: now, wave: getWaveID(h.desired), logIndex: position.GetLogIndex()}
+	h.pendingRequests[h.sequence] = pendingRequest{sentAt: now, wave: getWaveID(h.desired), logIndex: position.GetLogIndex(), voters: h.voters.proposed}
 	delete(h.pendingRequests, h.sequence-maxPendingRequests)
 	h.nextRenewal = clock.Deadline{Start: now, Duration: h.interval}
 	h.reportedCapacity = controlapi.SumCapacity(h.desired, h.site, report.GetWorkers())
@@ -171,6 +174,7 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 		Capacity:       h.reportedCapacity,
 		Relinquished:   h.isRelinquished,
 		ClusterVersion: core.LatestClusterVersion,
+		Voters:         h.voters.proposed,
 	}
 	if h.isWithdrawn() {
 		renewal.SurrenderIndex = h.surrenderIndex
@@ -182,7 +186,7 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 	}
 	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex(), Position: position}
 	request.NeedsFirstLease, h.reportedWorkerCount = !h.hasHeldLease, len(report.GetWorkers())
-	request.Seal = h.newSealReport(now)
+	request.Seal, request.BlockVotes = h.newSealReport(now), h.blocks.listVotes()
 	if h.isRecovering {
 		request.OpenRecoveryIndex = h.stateIndex
 		renewal.EpochRecord = controlapi.CopyEpochRecord(h.record)
@@ -201,6 +205,7 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 	}
 	delete(h.pendingRequests, response.GetSequence())
 	h.handleReportResponse(response)
+	h.blocks.replaceRequests(now, response)
 	h.seenIndex = max(h.seenIndex, response.GetLogIndex())
 	if response.GetDesiredState() == nil {
 		h.enterRecovery(response.GetLogIndex())
@@ -223,6 +228,7 @@ func (h *Holder) HandleResponse(now clock.Reading, response *controlv1.RenewResp
 	}
 	if grant := response.GetGrant(); grant != nil && isAccepted && !h.isRelinquished {
 		h.divergence = nil
+		h.recordGrant(now, request, response.GetLogIndex(), grant)
 		h.lease.applyGrant(request.sentAt, now, grant)
 		h.hasHeldLease = true
 		h.interval = min(RenewalInterval, grant.GetExpiry().AsDuration()/minRenewalsPerTTL)
@@ -237,6 +243,7 @@ func (h *Holder) handleReorderedResponse(request pendingRequest, now clock.Readi
 	if response.GetGrant() == nil || h.isRelinquished || h.isRecovering || response.GetLogIndex() < h.surrenderIndex {
 		return
 	}
+	h.recordGrant(now, request, response.GetLogIndex(), response.GetGrant())
 	switch wave := cmp.Or(getWaveID(response.GetDesiredState()), request.wave); {
 	case wave == getWaveID(h.desired):
 		h.lease.applyGrant(request.sentAt, now, response.GetGrant())

@@ -17,7 +17,7 @@ import (
 var (
 	ErrNoLease = errors.New("the router holds no lease")
 	ErrNoEpoch = errors.New("no version is committed")
-	// ErrPaused is temporary. The caller queues the request until the Lease changes.
+	// ErrPaused is temporary. The caller queues the request until the Lease changes. A lapsed site lease also causes it.
 	ErrPaused = errors.New("admission is paused for a cutover")
 	// ErrPauseTimeout replaces ErrPaused if no leader ends an early activation in time.
 	ErrPauseTimeout = errors.New("the router released its epoch for a cutover, and has no reply from the control group")
@@ -53,6 +53,9 @@ type Lease struct {
 	phase  controlv1.CutoverPhase
 	// granted comes from the control group, and extended from a quorum of witnesses.
 	granted, extended deadlines
+	// While needsSiteLease is set, granted is usable only until siteLease.
+	needsSiteLease bool
+	siteLease      clock.Deadline
 	// notBefore is never earlier than the fence of wave, or than the end of its seal.
 	notBefore clock.Instant
 	// unsealedHold ends the wait for a notBefore. It has no duration until the first grant in wave.
@@ -94,6 +97,8 @@ func (l *Lease) Admit(now clock.Reading, cohort core.Cohort) (Admission, error) 
 		return Admission{}, ErrNoLease
 	case l.current.Epoch == 0:
 		return Admission{}, ErrNoEpoch
+	case l.getUsableRemaining(now) == 0:
+		return Admission{}, ErrPaused
 	case !l.moving.Contains(cohort):
 		return l.getActiveEpoch(cohort), nil
 	case l.GetPauseDuration(now) == 0:
@@ -147,8 +152,32 @@ func (l *Lease) GetHoldDuration(now clock.Reading, cohort core.Cohort, epoch cor
 	return max(l.notBefore.Sub(now.Boot), 0)
 }
 
-// GetPauseDuration returns the longest time for which Admit can keep returning ErrPaused.
+// GetPauseDuration returns the time for which the previous epoch is usable. It bounds the pause of an early activation.
 func (l *Lease) GetPauseDuration(now clock.Reading) time.Duration {
+	return max(l.limitToSiteLease(now, l.granted.previousExpiry), l.extended.previousExpiry.GetRemaining(now))
+}
+
+// getUsableRemaining is GetRemaining, without the grants while their site lease has lapsed.
+func (l *Lease) getUsableRemaining(now clock.Reading) time.Duration {
+	if l.hasSiteLease(now) {
+		return l.GetRemaining(now)
+	}
+	return l.extended.expiry.GetRemaining(now)
+}
+
+func (l *Lease) hasSiteLease(now clock.Reading) bool {
+	return !l.needsSiteLease || !l.siteLease.HasPassed(now)
+}
+
+func (l *Lease) limitToSiteLease(now clock.Reading, granted clock.Deadline) time.Duration {
+	if l.needsSiteLease {
+		return min(granted.GetRemaining(now), l.siteLease.GetRemaining(now))
+	}
+	return granted.GetRemaining(now)
+}
+
+// getPreviousRemaining is GetPauseDuration if the site lease continues.
+func (l *Lease) getPreviousRemaining(now clock.Reading) time.Duration {
 	return max(l.granted.previousExpiry.GetRemaining(now), l.extended.previousExpiry.GetRemaining(now))
 }
 
@@ -169,12 +198,12 @@ func (l *Lease) knowsNotBefore(now clock.Reading) bool {
 
 // needsQuorumForWave reports whether requests of the pending wave would soon be refused for lack of a leader's word.
 func (l *Lease) needsQuorumForWave(now clock.Reading, margin time.Duration) bool {
-	remaining := l.GetPauseDuration(now)
+	remaining := l.getPreviousRemaining(now)
 	isPauseEnding := l.IsPauseTimed() && l.pause.GetRemaining(now) < min(l.pause.Duration/2, remaining)
 	return l.moving.Len() > 0 && l.GetRemaining(now) > 0 && (isPauseEnding || !l.knowsNotBefore(now) && remaining < margin)
 }
 
-// GetRemaining returns the time until the lease expires.
+// GetRemaining returns the time until the lease expires. It ignores the site lease.
 func (l *Lease) GetRemaining(now clock.Reading) time.Duration {
 	return max(l.granted.expiry.GetRemaining(now), l.extended.expiry.GetRemaining(now))
 }
@@ -227,7 +256,7 @@ func (l *Lease) applyGrant(sentAt, receivedAt clock.Reading, grant *controlv1.Gr
 	l.granted.expiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetExpiry().AsDuration()})
 	l.granted.previousExpiry.Extend(receivedAt, clock.Deadline{Start: sentAt, Duration: grant.GetPreviousExpiry().AsDuration()})
 	l.notBefore = min(l.notBefore, receivedAt.Boot.Add(grant.GetNotBefore().AsDuration()))
-	if remaining := l.GetPauseDuration(receivedAt); remaining > 0 || l.unsealedHold.Duration == 0 {
+	if remaining := l.getPreviousRemaining(receivedAt); remaining > 0 || l.unsealedHold.Duration == 0 {
 		l.unsealedHold = clock.Deadline{Start: receivedAt, Duration: remaining + unsealedHoldTimeout}
 	}
 	// A grant proves that the control group still commits, so it will end the pause.

@@ -55,7 +55,7 @@ func (h *Holder) GetSiteState(now clock.Reading) *controlv1.DesiredState {
 		return h.desired
 	}
 	isLost := h.outage.contact == controlv1.ControlContact_CONTROL_CONTACT_LOST
-	if isLost && (h.lease.moving.IsEmpty() || h.lease.isReleasing() || h.lease.GetPauseDuration(now) == 0) {
+	if isLost && (h.lease.moving.IsEmpty() || h.lease.isReleasing() || h.lease.getPreviousRemaining(now) == 0) {
 		h.outage.finishedWave = h.lease.wave
 	}
 	if input := (siteStateInput{h.desired, h.outage.contact, h.outage.finishedWave == h.lease.wave}); input != h.outage.input {

@@ -136,6 +136,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 		for _, call := range k.holder.ListWitnessCalls(k.node.Clock.Now()) {
 			calls.Go(func() { k.sendWitnessCall(ctx, call) })
 		}
+		for _, call := range k.holder.ListVoterCalls(k.node.Clock.Now()) {
+			calls.Go(func() { k.sendVoterCall(ctx, call) })
+		}
 		select {
 		case <-ctx.Done():
 			k.relinquishLease(context.WithoutCancel(ctx))

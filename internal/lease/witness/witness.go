@@ -6,8 +6,6 @@
 package witness
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -23,8 +21,6 @@ const (
 	MaxExtension = 10 * time.Second
 	// UnknownNotBefore is Grant.NotBefore while no quorum has sealed the wave. A router of cluster version 5 reads an absent field as 0.
 	UnknownNotBefore = 100 * 365 * 24 * time.Hour
-	// maxClockRateRatio applies until a state has the configured ratio. It is the highest that a control node accepts.
-	maxClockRateRatio = 1.05 / 0.95
 )
 
 // Witness is the votes of one router process. It stores nothing, so every disk is one case. It is not safe for concurrent use.
@@ -114,9 +110,8 @@ func (w *Witness) getAssumedPromise() clock.Instant {
 	return w.startedAt.Add(w.toUpperBound(MaxExtension))
 }
 
-// toUpperBound returns a duration that is, on any clock, no shorter than duration on any other.
 func (w *Witness) toUpperBound(duration time.Duration) time.Duration {
-	return time.Duration(math.Ceil(float64(duration) * cmp.Or(w.state.GetFencing().GetClockRateRatio(), maxClockRateRatio)))
+	return clock.ToUpperBound(duration, w.state.GetFencing().GetClockRateRatio())
 }
 
 func encodeRemaining(now clock.Reading, end clock.Instant) *durationpb.Duration {
