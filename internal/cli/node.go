@@ -153,7 +153,7 @@ func describeWorkerVersions(node *controlv1.NodeStatus, status *controlv1.Status
 	return strings.Join(descriptions, ", ")
 }
 
-// describeNextLoad says whether a worker will swap, how long that takes, and what prevents or slows it.
+// describeNextLoad says whether a worker will start, swap or wake, how long that takes, and what prevents or slows it.
 func describeNextLoad(forecast *controlv1.LoadForecast) string {
 	if forecast == nil {
 		return ""
@@ -161,12 +161,17 @@ func describeNextLoad(forecast *controlv1.LoadForecast) string {
 	description := "start"
 	if forecast.Swaps {
 		description = "swap"
+	} else if forecast.Wakes {
+		description = "wake"
 	}
 	if forecast.Duration != nil {
 		description += " in " + health.FormatSeconds(forecast.Duration.AsDuration().Seconds())
 	}
 	if reason := cmp.Or(forecast.RestartReason, forecast.HostMemoryProblem); reason != "" {
 		description += fmt.Sprintf(" %q", reason)
+	}
+	if forecast.SleepProblem != "" {
+		description += fmt.Sprintf(", no sleep %q", forecast.SleepProblem)
 	}
 	return description
 }

@@ -48,8 +48,8 @@ type Node struct {
 	Revocations *revocation.Store
 	// Recovering is notified when this node finds that the control group may have lost entries.
 	Recovering wakeup.Signal
-	// Process is nil unless the node is a worker that was started from a configuration file.
-	Process *controlv1.Process
+	// Process holds nil unless the node is a worker that was started from a configuration file.
+	Process atomic.Pointer[controlv1.Process]
 
 	listener        net.Listener
 	adminListener   net.Listener // Nil without Config.AdminListen.

@@ -50,7 +50,7 @@ func (r *reporter) buildStatus(view engineView) *workerv1.Status {
 	report := &controlv1.WorkerReport{
 		Name:            string(r.self.Config.Name),
 		Binary:          controlapi.EncodeBinary(core.GetBinary()),
-		Process:         r.self.Process,
+		Process:         r.self.Process.Load(),
 		EpochRecord:     r.epochs.GetRecord(),
 		SingleResident:  current.singleResident,
 		RetainsPrevious: current.retainsPrevious,

@@ -59,22 +59,23 @@ func checkRefusedReleases(t *testing.T, lab *fleet) {
 	}
 }
 
+func (f *fleet) requireToken(t *testing.T, expected string) {
+	completion, err := f.clients[0].Completions.New(t.Context(), openai.CompletionNewParams{
+		Model: "gulmora", Prompt: openai.CompletionNewParamsPromptUnion{OfString: openai.String("Hi")}, MaxTokens: openai.Int(1),
+	})
+	require.NoError(t, err)
+	require.Equal(t, expected, completion.Choices[0].Text)
+}
+
 func checkSettingsFollowTheEpoch(t *testing.T, lab *fleet) {
-	requireToken := func(expected string) {
-		completion, err := lab.clients[0].Completions.New(t.Context(), openai.CompletionNewParams{
-			Model: "gulmora", Prompt: openai.CompletionNewParamsPromptUnion{OfString: openai.String("Hi")}, MaxTokens: openai.Int(1),
-		})
-		require.NoError(t, err)
-		require.Equal(t, expected, completion.Choices[0].Text)
-	}
 	lab.pushVersion(t, "next", newMockRelease(1, "engine: next\nchecks: [{name: chat, request: {messages: [{role: user, content: Hi}]}, expect: m1w0-next}]"))
 	lab.pushVersion(t, "base", newMockRelease(1, "arguments: [--token-suffix, base, --no-chat-template]\nbase_model: true"))
 	lab.Run(t, "rollout", "start", "next")
-	requireToken(" m1w0-next")
+	lab.requireToken(t, " m1w0-next")
 	lab.Run(t, "rollout", "start", "base")
-	requireToken(" m1w0base")
+	lab.requireToken(t, " m1w0base")
 	lab.Run(t, "rollout", "undo")
-	requireToken(" m1w0-next")
+	lab.requireToken(t, " m1w0-next")
 }
 
 func TestNoFlagSkipsTheChecks(t *testing.T) {

@@ -103,7 +103,7 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 	if status.GetVersion() != "" {
 		digest = controlapi.GetIncomingVersion(fleet.Desired).GetDigest()
 	}
-	reasonCounts, problemCounts := map[string]int{}, map[string]int{}
+	reasonCounts, problemCounts, sleepProblemCounts := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, worker := range fleet.Workers {
 		forecast := l.findNextLoad(worker.Report)
 		if worker.Member.GetReference() {
@@ -112,8 +112,14 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 		if forecast.GetScope() != nil && l.swapJob.GetConfirmation(fleet.Desired, forecast.GetScope(), digest) == swapcheck.ConfirmationByStart {
 			status.AwaitsConfirmation = true
 		}
+		if problem := forecast.GetSleepProblem(); problem != "" {
+			status.SleepProblemCount++
+			sleepProblemCounts[problem]++
+		}
 		switch {
 		case forecast == nil:
+		case forecast.GetWakes():
+			status.WakeWorkerCount++
 		case !forecast.GetSwaps():
 			status.RestartWorkerCount++
 			reasonCounts[forecast.GetRestartReason()]++
@@ -125,11 +131,11 @@ func (l *leader) describeSwaps(now clock.Instant) *controlv1.SwapStatus {
 			status.SwapWorkerCount++
 		}
 	}
-	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount() == 0 && status.GetMismatch() == "" && !status.GetIsPreparingReferences() &&
+	if status.GetSwapWorkerCount()+status.GetRestartWorkerCount()+status.GetWakeWorkerCount() == 0 && status.GetMismatch() == "" && !status.GetIsPreparingReferences() &&
 		len(status.GetConfirmingWorkers())+len(status.GetReferenceWorkers()) == 0 {
 		return nil
 	}
-	status.RestartReason, status.HostMemoryProblem = findMostCommon(reasonCounts), findMostCommon(problemCounts)
+	status.RestartReason, status.HostMemoryProblem, status.SleepProblem = findMostCommon(reasonCounts), findMostCommon(problemCounts), findMostCommon(sleepProblemCounts)
 	status.Description = formatSwapStatus(status)
 	return status
 }
@@ -150,6 +156,12 @@ func formatSwapStatus(status *controlv1.SwapStatus) string {
 	}
 	if count := status.GetRestartWorkerCount(); count > 0 {
 		clauses = append(clauses, fmt.Sprintf("%s will start an engine (%s)", countWorkers(count), status.GetRestartReason()))
+	}
+	if count := status.GetWakeWorkerCount(); count > 0 {
+		clauses = append(clauses, countWorkers(count)+" will wake a sleeping engine")
+	}
+	if count := status.GetSleepProblemCount(); count > 0 {
+		clauses = append(clauses, fmt.Sprintf("%s cannot keep an engine asleep (%s)", countWorkers(count), status.GetSleepProblem()))
 	}
 	if names := status.GetReferenceWorkers(); len(names) > 0 && status.GetIsPreparingReferences() {
 		clauses = append(clauses, "a reference engine is starting on "+joinFirst(names, ", "))

@@ -578,8 +578,13 @@ type SwapStatus struct {
 	ReferenceWorkers []string `protobuf:"bytes,13,rep,name=reference_workers,json=referenceWorkers,proto3" json:"reference_workers,omitempty"`
 	// A reference engine is about to be selected, is starting, or has not equaled a fresh start yet.
 	IsPreparingReferences bool `protobuf:"varint,14,opt,name=is_preparing_references,json=isPreparingReferences,proto3" json:"is_preparing_references,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The workers that wake an engine of the incoming version. They are in neither count above.
+	WakeWorkerCount uint32 `protobuf:"varint,100,opt,name=wake_worker_count,json=wakeWorkerCount,proto3" json:"wake_worker_count,omitempty"`
+	// The workers that have a LoadForecast.sleep_problem, and the most common one.
+	SleepProblemCount uint32 `protobuf:"varint,101,opt,name=sleep_problem_count,json=sleepProblemCount,proto3" json:"sleep_problem_count,omitempty"`
+	SleepProblem      string `protobuf:"bytes,102,opt,name=sleep_problem,json=sleepProblem,proto3" json:"sleep_problem,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SwapStatus) Reset() {
@@ -696,6 +701,27 @@ func (x *SwapStatus) GetIsPreparingReferences() bool {
 	return false
 }
 
+func (x *SwapStatus) GetWakeWorkerCount() uint32 {
+	if x != nil {
+		return x.WakeWorkerCount
+	}
+	return 0
+}
+
+func (x *SwapStatus) GetSleepProblemCount() uint32 {
+	if x != nil {
+		return x.SleepProblemCount
+	}
+	return 0
+}
+
+func (x *SwapStatus) GetSleepProblem() string {
+	if x != nil {
+		return x.SleepProblem
+	}
+	return ""
+}
+
 var File_gulmora_control_v1_swap_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_swap_proto_rawDesc = "" +
@@ -746,7 +772,7 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x10parameter_digest\x18\x02 \x01(\fR\x0fparameterDigest\"}\n" +
 	"\vUpdateSwaps\x123\n" +
 	"\x05check\x18\x01 \x01(\v2\x1d.gulmora.control.v1.SwapCheckR\x05check\x129\n" +
-	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\x9e\x04\n" +
+	"\averdict\x18\x02 \x01(\v2\x1f.gulmora.control.v1.SwapVerdictR\averdict\"\x9f\x05\n" +
 	"\n" +
 	"SwapStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
@@ -761,7 +787,10 @@ const file_gulmora_control_v1_swap_proto_rawDesc = "" +
 	"\x13awaits_confirmation\x18\v \x01(\bR\x12awaitsConfirmation\x12-\n" +
 	"\x12confirming_workers\x18\f \x03(\tR\x11confirmingWorkers\x12+\n" +
 	"\x11reference_workers\x18\r \x03(\tR\x10referenceWorkers\x126\n" +
-	"\x17is_preparing_references\x18\x0e \x01(\bR\x15isPreparingReferencesJ\x04\b\a\x10\bJ\x04\b\b\x10\tB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x17is_preparing_references\x18\x0e \x01(\bR\x15isPreparingReferences\x12*\n" +
+	"\x11wake_worker_count\x18d \x01(\rR\x0fwakeWorkerCount\x12.\n" +
+	"\x13sleep_problem_count\x18e \x01(\rR\x11sleepProblemCount\x12#\n" +
+	"\rsleep_problem\x18f \x01(\tR\fsleepProblemJ\x04\b\a\x10\bJ\x04\b\b\x10\tB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_swap_proto_rawDescOnce sync.Once

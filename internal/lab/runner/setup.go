@@ -105,6 +105,9 @@ func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err
 		options.Size = int64(cmp.Or(version.Size, model.Size))
 	}
 	var extraFiles []cluster.ExtraFile
+	if version.ChatTemplate != "" {
+		extraFiles = append(extraFiles, cluster.ExtraFile{Name: "chat_template.jinja", Content: []byte(version.ChatTemplate)})
+	}
 	if version.Defect != "" {
 		extraFiles = append(extraFiles, cluster.ExtraFile{Name: fake.DefectFileName, Content: []byte(version.Defect)})
 	}

@@ -66,6 +66,8 @@ type Version struct {
 	Drift        float64 `yaml:"drift"`
 	IsCheckpoint bool    `yaml:"checkpoint"`
 	IsResharded  bool    `yaml:"reshard"`
+	// ChatTemplate is the content of chat_template.jinja. It may be the only change to From.
+	ChatTemplate string `yaml:"chat_template"`
 	// Defect makes the version a bad release.
 	Defect fake.Defect `yaml:"defect"`
 }

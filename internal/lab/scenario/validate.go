@@ -70,14 +70,15 @@ func (m Model) validate() error {
 func (v Version) validate(earlier Model) error {
 	hasRecipe, isDriftValid := v.Drift != 0 || v.IsCheckpoint || v.IsResharded, v.Drift >= 0 && v.Drift <= 1
 	isFractionValid := v.ChangedFraction >= 0 && v.ChangedFraction <= 1
+	changesOnlyTemplate := v.ChatTemplate != "" && !hasRecipe && v.ChangedFraction == 0
 	switch {
 	case earlier.hasVersion(v.Name):
 		return fmt.Errorf("name %q is repeated", v.Name)
-	case hasRecipe != (earlier.IsBF16 && v.From != "") || earlier.IsBF16 && v.ChangedFraction != 0:
+	case !changesOnlyTemplate && hasRecipe != (earlier.IsBF16 && v.From != "") || earlier.IsBF16 && v.ChangedFraction != 0:
 		return errors.New("with bf16, from requires drift or reshard instead of changed; those and checkpoint require bf16 and from")
 	case !isDriftValid:
 		return fmt.Errorf("drift is %v, must be between 0 and 1", v.Drift)
-	case !earlier.IsBF16 && (v.From == "") != (v.ChangedFraction == 0):
+	case !changesOnlyTemplate && !earlier.IsBF16 && (v.From == "") != (v.ChangedFraction == 0):
 		return errors.New("from and changed require each other")
 	case v.From != "" && !earlier.hasVersion(v.From):
 		return fmt.Errorf("from is %q, must name an earlier version", v.From)

@@ -11,7 +11,6 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/node"
-	"github.com/gulmora/gulmora/internal/node/fingerprint"
 	"github.com/gulmora/gulmora/internal/node/heapbudget"
 	"github.com/gulmora/gulmora/internal/node/registration"
 	"github.com/gulmora/gulmora/internal/origin"
@@ -53,9 +52,7 @@ func Run(ctx context.Context, role core.Role, configPath string, dependencies De
 	defer self.Close()
 	slog.SetDefault(self.Logger)
 	if role == core.RoleWorker {
-		if self.Process, err = fingerprint.DescribeProcess(self.Incarnation, configPath); err != nil {
-			self.Logger.Warn("cannot hash the binary or the settings", "error", err)
-		}
+		defer followSettings(ctx, self, &config, configPath)()
 	}
 	serve := func() error { return runRole(ctx, self, config, dependencies) }
 	if config.Node.Address == "" {

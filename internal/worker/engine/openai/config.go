@@ -35,6 +35,8 @@ type Config struct {
 	Commands map[string][]string `yaml:"commands,omitempty"`
 	// AllowedArguments are those that a release may append to a command.
 	AllowedArguments release.Allowlist `yaml:"allowed_arguments,omitempty"`
+	// Catalog, unless nil, replaces Commands and AllowedArguments once it has been updated.
+	Catalog *Catalog `yaml:"-"`
 	// Environment holds NAME=value entries, with the same placeholders, that are
 	// added to the worker's environment.
 	Environment []string `yaml:"environment,omitempty"`
@@ -103,7 +105,7 @@ func (c Config) canSwap() bool { return strings.Contains(c.joinTemplates(), vllm
 
 // applyRelease returns c with the Command that settings select and extend.
 func (c Config) applyRelease(settings release.Release) (Config, error) {
-	if settings.Engine != "" {
+	if c = c.GetCurrent(); settings.Engine != "" {
 		if c.Command = c.Commands[settings.Engine]; c.Command == nil {
 			return Config{}, fmt.Errorf("%s: engine %s is not among the worker's commands %v", release.FileName, settings.Engine, slices.Sorted(maps.Keys(c.Commands)))
 		}
