@@ -21,13 +21,14 @@ const (
 	maxCachedShare = 0.95
 	// Backlogs of together minMeasuredPromptCount prompts show how much prompts delay each other.
 	minMeasuredPromptCount = 8
+	// minSizeDeviation is the standard deviation of the prompts' sizes, relative to their mean, below which they say little about the time for each byte.
+	minSizeDeviation = 0.1
 	// delayFactor makes up for other routers' prompts, which lengthen the latency without a backlog too.
 	delayFactor = 3
 )
 
 // Estimate is a snapshot of a Meter. The zero value says that prefill is free.
 type Estimate struct {
-	// TokenInterval is also the least time to a first token.
 	TokenInterval time.Duration
 	// MeanDuration is that of a mean prompt without a cache.
 	MeanDuration time.Duration
@@ -72,8 +73,9 @@ func (r ratio) getValue() float64 {
 // Meter is safe for concurrent use. The zero value has no samples.
 type Meter struct {
 	mutex sync.Mutex
-	// latency and promptSize have the same samples.
-	latency, promptSize, tokenInterval, cachedShare ratio
+	// These are the moments of the samples that started on an idle engine.
+	latency, promptSize, squaredSize, sizeLatencyProduct ratio
+	tokenInterval, cachedShare                           ratio
 	// delayShare has the samples that started behind other prompts.
 	delayShare ratio
 	// waitSeconds is the sum of the times in prefill or in its queue, decayed until waitUpdatedAt.
@@ -104,12 +106,15 @@ func (m *Meter) RecordFirstToken(now time.Time, sample Sample) {
 	if m.startedAt.IsZero() {
 		m.startedAt = now
 	}
-	m.waitSeconds, m.waitUpdatedAt = m.getWaitSecondsLocked(now)+max(sample.Latency.Seconds()-m.tokenInterval.getValue(), 0), now
+	m.waitSeconds, m.waitUpdatedAt = m.getWaitSecondsLocked(now)+max(sample.Latency.Seconds()-m.getFixedSecondsLocked(), 0), now
 	switch {
 	case sample.IsRouterSaturated:
 	case sample.Backlog.PromptCount == 0:
-		m.latency.addSample(sample.Latency.Seconds(), 1)
-		m.promptSize.addSample(float64(sample.ByteCount), 1)
+		size, seconds := float64(sample.ByteCount), sample.Latency.Seconds()
+		m.latency.addSample(seconds, 1)
+		m.promptSize.addSample(size, 1)
+		m.squaredSize.addSample(size*size, 1)
+		m.sizeLatencyProduct.addSample(size*seconds, 1)
 	default:
 		m.recordDelayLocked(sample)
 	}
@@ -118,7 +123,7 @@ func (m *Meter) RecordFirstToken(now time.Time, sample Sample) {
 // recordDelayLocked compares the delay of sample with the least that it would have on an engine that prefills one prompt at a time.
 func (m *Meter) recordDelayLocked(sample Sample) {
 	promptSeconds := m.getPromptSecondsLocked()
-	serialSeconds := max(promptSeconds-sample.Backlog.NewestAge.Seconds(), float64(sample.Backlog.PromptCount-1)*promptSeconds-m.tokenInterval.getValue())
+	serialSeconds := max(promptSeconds-sample.Backlog.NewestAge.Seconds(), float64(sample.Backlog.PromptCount-1)*promptSeconds-m.getFixedSecondsLocked())
 	if serialSeconds > 0 {
 		m.delayShare.addSample(sample.Latency.Seconds()-m.latency.getValue(), serialSeconds)
 	}
@@ -126,7 +131,16 @@ func (m *Meter) recordDelayLocked(sample Sample) {
 
 // getPromptSecondsLocked returns the prefill time of a mean prompt, with the cache that it had.
 func (m *Meter) getPromptSecondsLocked() float64 {
-	return max(m.latency.getValue()-m.tokenInterval.getValue(), 0)
+	return max(m.latency.getValue()-m.getFixedSecondsLocked(), 0)
+}
+
+// getFixedSecondsLocked returns the time to the first token of an empty prompt: the intercept of a linear regression of the latency
+// on the size. It is at most a token interval, which also stands in for it if all prompts have about one size.
+func (m *Meter) getFixedSecondsLocked() float64 {
+	size, latency := m.promptSize.getValue(), m.latency.getValue()
+	variance := max(m.squaredSize.getValue()-size*size, minSizeDeviation*minSizeDeviation*size*size, 1)
+	secondsPerByte := max(m.sizeLatencyProduct.getValue()-size*latency, 0) / variance
+	return min(max(latency-secondsPerByte*size, 0), m.tokenInterval.getValue())
 }
 
 // RecordDecoding adds intervalCount intervals between tokens, which took duration together.

@@ -58,3 +58,17 @@ func TestPromptsDelayOthersOnlyAsFarAsTheyWereSeenTo(t *testing.T) {
 		require.InDelta(t, expected, meter.GetEstimate().GetDelay(2000), float64(2*time.Millisecond))
 	}
 }
+
+func TestPrefillIsMeasuredIfTheFirstTokenTakesLessThanATokenInterval(t *testing.T) {
+	const fixedDelay, durationPerByte = 10 * time.Millisecond, 10 * time.Microsecond
+	var meter Meter
+	now := startTime
+	for index := range 600 {
+		byteCount := 1000 + index%3*1000
+		now = now.Add(100 * time.Millisecond)
+		meter.RecordDecoding(1, 200*time.Millisecond)
+		meter.RecordFirstToken(now, Sample{ByteCount: byteCount, Latency: fixedDelay + time.Duration(byteCount)*durationPerByte})
+	}
+	require.InEpsilon(t, 2000*durationPerByte, meter.GetEstimate().MeanDuration, 0.02)
+	require.InEpsilon(t, 10*0.02, meter.GetMeanBacklog(now), 0.05)
+}
