@@ -70,20 +70,3 @@ func TestClientIDKeepsItsCohortBetweenKeysInAStateOfClusterVersion3(t *testing.T
 		require.Equal(t, first, second)
 	})
 }
-
-func TestClientIDSeparatesTheAffinityOfEqualOpenings(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-		fleet.addWorker("east", 4)
-		east := fleet.addRouter("east")
-		getAffinityKey := func(clientID string) uint64 {
-			response := east.startChat(streamedChat, "Gulmora-Client-Id", clientID)
-			stream := fleet.receiveStream()
-			sendGreeting(stream)
-			receiveValue(t, response).requireGreeting()
-			return stream.Request.GetAffinityKey()
-		}
-		alice := getAffinityKey("alice")
-		require.Equal(t, alice, getAffinityKey("alice"))
-		require.NotEqual(t, alice, getAffinityKey("bob"))
-	})
-}

@@ -45,6 +45,9 @@ type testFleet struct {
 	streams   chan *routertest.Stream
 	nodeCount int
 	siteSlots map[core.SiteName]int
+	// Every router accepts key.
+	key    apikey.Key
+	secret string
 	// logger, if set, replaces that of later routers.
 	logger *slog.Logger
 }
@@ -61,7 +64,10 @@ func runOnSockets(t *testing.T, test func(*testing.T, *testFleet)) {
 }
 
 func newTestFleet(t *testing.T, nodes *nodetest.Fleet) *testFleet {
+	secret, key := apikey.Generate("test")
 	return &testFleet{
+		key:       key,
+		secret:    secret,
 		test:      t,
 		nodes:     nodes,
 		control:   routertest.StartControl(t, nodes),
@@ -139,12 +145,11 @@ func (f *testFleet) addRouter(site core.SiteName, options ...func(*router.Config
 }
 
 func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Config)) *testRouter {
-	secret, key := apikey.Generate("test")
 	self, member := f.nodes.NewNode(f.newNodeName(site, core.RoleRouter), core.RoleRouter, site)
 	host, _, _ := net.SplitHostPort(member.Address)
 	listener, err := self.Network.Listen(net.JoinHostPort(host, "0"))
 	require.NoError(f.test, err)
-	client := newTestClient(f.test, f.nodes.NewClientNetwork(), listener.Addr().String(), secret)
+	client := newTestClient(f.test, f.nodes.NewClientNetwork(), listener.Addr().String(), f.secret)
 	started := &testRouter{node: self, config: router.DefaultConfig(), testClient: client, clock: adjustableClock{base: self.Clock}}
 	started.config.ClientListen = listener.Addr().String()
 	started.config.APIKeysFile = filepath.Join(f.test.TempDir(), "keys.yaml")
@@ -153,7 +158,7 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 		option(&started.config)
 	}
 	require.NoError(f.test, started.config.Validate())
-	require.NoError(f.test, apikey.Save(started.config.APIKeysFile, key))
+	require.NoError(f.test, apikey.Save(started.config.APIKeysFile, f.key))
 	self.Config.Controls, self.Clock = []core.Member{f.control.Member}, &started.clock
 	self.Logger = cmp.Or(f.logger, self.Logger)
 	f.control.AddMember(member)

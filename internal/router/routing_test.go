@@ -20,33 +20,13 @@ import (
 
 func limitQueueToOne(config *router.Config) { config.Routing.QueueLimit = 1 }
 
-// sendConversation completes one turn of a conversation, and returns its worker.
-func (f *testFleet) sendConversation(ingress *testRouter, conversation, turn int) *routertest.Worker {
-	messages := fmt.Sprintf(`{"role":"system","content":"shared"},{"role":"user","content":"topic %d"}`, conversation)
-	if turn > 0 {
-		messages += fmt.Sprintf(`,{"role":"assistant","content":"answer"},{"role":"user","content":"turn %d"}`, turn)
-	}
-	pending := ingress.startChat(`{"messages":[` + messages + `]}`)
+// sendTopic completes a short request, and returns its worker.
+func (f *testFleet) sendTopic(ingress *testRouter, topic int) *routertest.Worker {
+	pending := ingress.startChat(fmt.Sprintf(`{"messages":[{"role":"user","content":"topic %d"}]}`, topic))
 	stream := f.receiveStream()
 	sendGreeting(stream)
 	receiveValue(f.test, pending).requireGreeting()
 	return stream.Worker
-}
-
-func TestConversationStaysOnOneWorkerThroughEitherRouter(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-		for range 4 {
-			fleet.addWorker("east", 256)
-		}
-		routers := []*testRouter{fleet.addRouter("east"), fleet.addRouter("east")}
-		usedWorkers := map[*routertest.Worker]bool{}
-		for conversation := range 32 {
-			worker := fleet.sendConversation(routers[0], conversation, 0)
-			require.Same(t, worker, fleet.sendConversation(routers[1], conversation, 1))
-			usedWorkers[worker] = true
-		}
-		require.Len(t, usedWorkers, 4)
-	})
 }
 
 func TestUnavailableWorkerGetsNoRequest(t *testing.T) {
@@ -74,7 +54,7 @@ func TestUnavailableWorkerGetsNoRequest(t *testing.T) {
 				makeUnavailable(fleet, stream.Worker)
 				east.waitForMetric("ready_slots", 8)
 				for conversation := range 20 {
-					require.NotSame(t, stream.Worker, fleet.sendConversation(east, conversation, 0))
+					require.NotSame(t, stream.Worker, fleet.sendTopic(east, conversation))
 				}
 				finishStream(stream, response)
 			})
@@ -93,7 +73,7 @@ func TestDrainingVersionServesWhenNoWorkerHasItReady(t *testing.T) {
 		east := fleet.addRouter("east")
 		worker.UpdateStatus(drainFirstVersion)
 		east.waitForMetric("ready_slots", 0)
-		require.Same(t, worker, fleet.sendConversation(east, 0, 0))
+		require.Same(t, worker, fleet.sendTopic(east, 0))
 	})
 }
 
@@ -272,11 +252,11 @@ func TestSlowWorkerIsEjectedButRemainsLastResort(t *testing.T) {
 		}
 		east.waitForMetric("open_streams", 1)
 		for conversation := range 10 {
-			require.Same(t, fast, fleet.sendConversation(east, conversation, 0))
+			require.Same(t, fast, fleet.sendTopic(east, conversation))
 		}
 		fast.SetVersions(stateReady)
 		east.waitForMetric("ready_slots", 0)
-		require.Same(t, slow, fleet.sendConversation(east, 0, 0))
+		require.Same(t, slow, fleet.sendTopic(east, 0))
 	})
 }
 

@@ -62,6 +62,7 @@ func (t *streamTable) applyClaim(session *streamlink.Session, claim *workerv1.Sl
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
+	t.prompts.AddRouter(session)
 	t.ledger.SetClaim(session, slotcredit.Claim{
 		RequestCount: int(claim.GetRequestCount()), Rank: uint8(min(claim.GetRank(), streamlink.MaxRank)),
 		ArrivedAt: now.Add(-time.Duration(claim.GetWaitMilliseconds()) * time.Millisecond),

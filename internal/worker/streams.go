@@ -20,6 +20,7 @@ import (
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/pace"
+	"github.com/gulmora/gulmora/internal/worker/promptload"
 	"github.com/gulmora/gulmora/internal/worker/slotcredit"
 )
 
@@ -47,6 +48,7 @@ type streamTable struct {
 	// publishPace sends a result of paceMeter, which may be nil.
 	publishPace func(measured *workerv1.Pace)
 	paceMeter   pace.Meter
+	prompts     *promptload.Tracker
 	memory      *memorybudget.Budget
 	// changed is notified when shutdown begins, and when an instance that awaits it becomes idle.
 	changed wakeup.Signal
@@ -76,7 +78,7 @@ func newStreamTable(config Config, publishLoad func(int, int), changed wakeup.Si
 	return &streamTable{
 		slotCount: config.SlotCount, memory: memorybudget.New(config.RequestMemory), publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
 		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{}, publishSuspects: func(*workerv1.SuspectUpdates) {},
-		publishPace:  func(*workerv1.Pace) {},
+		publishPace: func(*workerv1.Pace) {}, prompts: promptload.NewTracker(),
 		slotDivision: slotDivision{ledger: slotcredit.NewLedger[*streamlink.Session](config.SlotCount)},
 	}
 }
@@ -87,6 +89,7 @@ func (t *streamTable) addInstance(digest core.Digest, instance engine.Instance) 
 	added := &loadedInstance{Instance: instance, digest: digest}
 	added.monitor, _ = instance.(silenceMonitor)
 	t.instances[digest] = added
+	t.prompts.AddVersion(digest, engine.GetCapacity(instance))
 }
 
 // removeIdleInstance removes the instance of digest unless it has streams, and
@@ -99,6 +102,7 @@ func (t *streamTable) removeIdleInstance(digest core.Digest) bool {
 		return false
 	}
 	delete(t.instances, digest)
+	t.prompts.RemoveVersion(digest)
 	return true
 }
 
@@ -127,6 +131,7 @@ func (t *streamTable) removeInstanceLocked(digest core.Digest, end *workerv1.End
 		}
 	}
 	delete(t.instances, digest)
+	t.prompts.RemoveVersion(digest)
 }
 
 // startStream refuses request if routerError, a reason to serve none of its router's, is not nil.
@@ -180,6 +185,7 @@ func (t *streamTable) openStreamLocked(admitted *admission, instance *loadedInst
 		started.preemptibleElement = t.addPreemptibleLocked(started, request)
 	}
 	t.paceMeter.StartRequest(time.Now(), &started.paceState, started.bodySize, started.isStreamed)
+	started.prompt = t.prompts.StartRequest(key.session, instance.digest, request)
 	instance.addTrial(candidate)
 	t.open[key] = started
 	instance.streamCount++
@@ -236,6 +242,7 @@ func (t *streamTable) removeSession(session *streamlink.Session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.ledger.RemoveRouter(session)
+	t.prompts.RemoveRouter(session)
 	t.divideSlotsLocked(true)
 	for _, pending := range slices.Clone(t.waiting) {
 		if pending.session == session {
@@ -262,6 +269,7 @@ func (t *streamTable) releaseLocked(released *stream, end *workerv1.End) bool {
 	}
 	released.instance.recordRequestEnd(released.candidate, end == nil)
 	t.publishPace(t.paceMeter.EndRequest(time.Now(), &released.paceState, end))
+	t.prompts.EndRequest(released.prompt, end)
 	delete(t.open, released.streamKey)
 	if released.holdCount > 0 {
 		t.heldCount++
@@ -343,6 +351,7 @@ type stream struct {
 	isStreamed bool
 	bodySize   int
 	paceState  pace.Request
+	prompt     *promptload.Request
 	// heldOutputSize and hasOutput are as of the latest output, and belong to the engine's goroutine.
 	heldOutputSize int
 	hasOutput      bool
@@ -380,6 +389,7 @@ func (s *stream) WriteOutput(output openaiwire.Output) {
 	if tokenCount := output.CountNewTokens(); tokenCount > 0 {
 		s.candidate.tokenCount.Add(int64(tokenCount))
 		s.table.metrics.tokens.Add(float64(tokenCount))
+		s.table.prompts.RecordTokens(s.prompt, tokenCount)
 		s.table.publishPace(s.table.paceMeter.RecordTokens(time.Now(), &s.paceState, tokenCount))
 	}
 }

@@ -1,4 +1,4 @@
-# What prefix affinity gains, in one site at about half its slots. Each worker's prefix
+# The hit rate of the prefix index, in one site at about half its slots. Each worker's prefix
 # cache holds about 200 prompts, and prefill takes 0.1 ms for each uncached token.
 # The hit rate is gulmora_worker_cached_prompt_tokens_total over
 # gulmora_worker_prompt_tokens_total, in the output's metrics directory.
@@ -26,7 +26,3 @@ timeline:
 windows:
   - {name: steady, from: warm.start, to: last.start, max_failed_attempts: 0}
 cooldown: 0s
-matrix:
-  - - name: affinity
-    - name: two-choices
-      topology: {settings: {router: {routing: {affinity_load_factor: 0}}}}

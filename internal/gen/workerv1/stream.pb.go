@@ -248,8 +248,11 @@ type Request struct {
 	TraceState  string `protobuf:"bytes,9,opt,name=trace_state,json=traceState,proto3" json:"trace_state,omitempty"`
 	// Between routers only.
 	MinEpoch uint64 `protobuf:"varint,10,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
-	// Between routers only: the hash of the conversation prefix.
-	AffinityKey uint64 `protobuf:"varint,11,opt,name=affinity_key,json=affinityKey,proto3" json:"affinity_key,omitempty"`
+	// Between routers only: the hash of the whole prompt.
+	PromptHash uint64 `protobuf:"varint,11,opt,name=prompt_hash,json=promptHash,proto3" json:"prompt_hash,omitempty"`
+	// The prompt's part of the body in bytes, and a hash up to the end of each of its whole blocks. Package openaiwire defines both.
+	PromptSize  uint32   `protobuf:"varint,130,opt,name=prompt_size,json=promptSize,proto3" json:"prompt_size,omitempty"`
+	BlockHashes []uint64 `protobuf:"fixed64,131,rep,packed,name=block_hashes,json=blockHashes,proto3" json:"block_hashes,omitempty"`
 	// The labels that replace the engine's own ID and model name.
 	ResponseId string `protobuf:"bytes,13,opt,name=response_id,json=responseId,proto3" json:"response_id,omitempty"`
 	ModelName  string `protobuf:"bytes,14,opt,name=model_name,json=modelName,proto3" json:"model_name,omitempty"`
@@ -396,11 +399,25 @@ func (x *Request) GetMinEpoch() uint64 {
 	return 0
 }
 
-func (x *Request) GetAffinityKey() uint64 {
+func (x *Request) GetPromptHash() uint64 {
 	if x != nil {
-		return x.AffinityKey
+		return x.PromptHash
 	}
 	return 0
+}
+
+func (x *Request) GetPromptSize() uint32 {
+	if x != nil {
+		return x.PromptSize
+	}
+	return 0
+}
+
+func (x *Request) GetBlockHashes() []uint64 {
+	if x != nil {
+		return x.BlockHashes
+	}
+	return nil
 }
 
 func (x *Request) GetResponseId() string {
@@ -949,7 +966,7 @@ func (x *SuspectUpdate) GetSenders() []uint64 {
 }
 
 // SlotClaim is a router's demand for the slots of one worker. It replaces the router's earlier claim, and expires
-// unless it is repeated. The first one on a link, which may be empty, makes the worker send credits.
+// unless it is repeated. The first one on a link, which may be empty, makes the worker send credits and prompt loads.
 type SlotClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The queued requests that the worker could serve. 0 claims no slot.
@@ -1027,7 +1044,7 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xfe\b\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xc2\t\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -1042,8 +1059,12 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\vtrace_state\x18\t \x01(\tR\n" +
 	"traceState\x12\x1b\n" +
 	"\tmin_epoch\x18\n" +
-	" \x01(\x04R\bminEpoch\x12!\n" +
-	"\faffinity_key\x18\v \x01(\x04R\vaffinityKey\x12\x1f\n" +
+	" \x01(\x04R\bminEpoch\x12\x1f\n" +
+	"\vprompt_hash\x18\v \x01(\x04R\n" +
+	"promptHash\x12 \n" +
+	"\vprompt_size\x18\x82\x01 \x01(\rR\n" +
+	"promptSize\x12\"\n" +
+	"\fblock_hashes\x18\x83\x01 \x03(\x06R\vblockHashes\x12\x1f\n" +
 	"\vresponse_id\x18\r \x01(\tR\n" +
 	"responseId\x12\x1d\n" +
 	"\n" +

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
@@ -17,12 +16,8 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
 
-const (
-	// promptAffinitySize is the number of a prompt's first bytes that identify its conversation.
-	promptAffinitySize = 512
-	// maxChoiceCount is OpenAI's limit on n. All choices of a request share one slot.
-	maxChoiceCount = 128
-)
+// maxChoiceCount is OpenAI's limit on n. All choices of a request share one slot.
+const maxChoiceCount = 128
 
 // Request is what a router needs from a request body. The engine reads the rest.
 type Request struct {
@@ -32,21 +27,11 @@ type Request struct {
 	IncludeUsage bool
 	// MaxTokens is 0 if the body sets no positive limit.
 	MaxTokens int
-	// openingHash is equal for all turns of a conversation.
-	openingHash uint64
-	// cacheKey is the body's prompt_cache_key.
-	cacheKey string
+	// promptParts is in the order in which chat templates render them.
+	promptParts [3]span
+	cacheSalt   span
 	// EndUser is the body's safety_identifier, or else its user, or empty.
 	EndUser string
-}
-
-// GetAffinityKey is equal for all turns of a conversation. Many conversations open alike, so it
-// also covers the cache key, or else the end user. clientHash is that of the headers, or 0.
-func (r Request) GetAffinityKey(clientHash uint64) uint64 {
-	if name := cmp.Or(r.cacheKey, r.EndUser); name != "" {
-		return r.openingHash + xxhash.Sum64String(name)
-	}
-	return r.openingHash + clientHash
 }
 
 // RequestError reports an invalid body.
@@ -82,7 +67,9 @@ type requestBody struct {
 	Background          isSet        `json:"background"`
 	Store               isSet        `json:"store"`
 	SafetyIdentifier    identifier   `json:"safety_identifier"`
-	PromptCacheKey      identifier   `json:"prompt_cache_key"`
+	CacheSalt           span         `json:"cache_salt"`
+	Tools               span         `json:"tools"`
+	Instructions        span         `json:"instructions"`
 	User                identifier   `json:"user"`
 }
 
@@ -128,51 +115,48 @@ type message struct {
 }
 
 // content is a summary of a message's content, which is most of a body's bytes.
-type content struct {
-	isInvalid, hasTensor bool
-	hash                 uint64
-}
+type content struct{ isInvalid, hasTensor bool }
 
 // UnmarshalJSON implements json.Unmarshaler without copying or unescaping encoded.
 func (c *content) UnmarshalJSON(encoded []byte) error {
 	isStringArrayOrNull := bytes.ContainsAny(encoded[:1], `"[n`)
-	*c = content{isInvalid: !isStringArrayOrNull, hasTensor: hasTensorPart(encoded), hash: xxhash.Sum64(encoded)}
+	*c = content{isInvalid: !isStringArrayOrNull, hasTensor: hasTensorPart(encoded)}
 	return nil
 }
 
 // prompt is a summary of text, token IDs, or an array of either.
 type prompt struct {
 	isValid, isObject bool
-	hash              uint64
+	position          span
 }
 
-// UnmarshalJSON implements json.Unmarshaler without decoding an array's elements.
-func (p *prompt) UnmarshalJSON(encoded []byte) error {
-	first := bytes.TrimLeft(encoded, "[ \t\r\n")
-	*p = prompt{
-		isValid:  bytes.ContainsAny(encoded[:1], `"[`) && first[0] != ']',
-		isObject: encoded[0] == '{',
-		hash:     xxhash.Sum64(first[:min(len(first), promptAffinitySize)]),
+// UnmarshalJSONFrom implements json.UnmarshalerFrom without decoding an array's elements.
+func (p *prompt) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	encoded, err := p.position.readValue(decoder)
+	if err != nil {
+		return err
 	}
+	p.isValid, p.isObject = bytes.ContainsAny(encoded[:1], `"[`) && bytes.TrimLeft(encoded, "[ \t\r\n")[0] != ']', encoded[0] == '{'
 	return nil
 }
 
 // input is a summary of the input of /v1/responses or /v1/embeddings.
 type input struct {
 	isPresent, hasItemReference, hasTensor bool
-	// hash covers the user's first message, or all of an input without messages.
-	hash uint64
+	position                               span
 }
 
-// UnmarshalJSON implements json.Unmarshaler.
-func (i *input) UnmarshalJSON(encoded []byte) error {
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (i *input) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	encoded, err := i.position.readValue(decoder)
+	if err != nil {
+		return err
+	}
 	i.isPresent = encoded[0] != 'n'
 	if bytes.TrimLeft(encoded, "[ \t\r\n")[0] == '{' {
 		i.hasItemReference = gjson.GetBytes(encoded, `#(type=="item_reference").type`).Exists()
 		i.hasTensor = hasTensorInItems(encoded)
-		encoded = []byte(gjson.GetBytes(encoded, `#(role=="user").content`).Raw)
 	}
-	i.hash = xxhash.Sum64(encoded)
 	return nil
 }
 
@@ -188,7 +172,7 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 		return Request{}, err
 	}
 	request := Request{Model: body.Model, IsStreamed: body.Stream, IncludeUsage: body.StreamOptions.IncludeUsage}
-	request.EndUser, request.cacheKey = string(cmp.Or(body.SafetyIdentifier, body.User)), string(body.PromptCacheKey)
+	request.EndUser, request.cacheSalt = string(cmp.Or(body.SafetyIdentifier, body.User)), body.CacheSalt
 	if count := body.ChoiceCount; count != nil && (*count < 1 || *count > maxChoiceCount) {
 		return Request{}, newParameterError("n", "is %d, expected 1 to %d", *count, maxChoiceCount)
 	}
@@ -197,14 +181,14 @@ func ParseRequest(endpoint workerv1.Endpoint, encoded []byte, tokenLimit int) (R
 	}
 	switch endpoint {
 	case workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS:
-		request.openingHash, err = body.Messages.openingHash, body.Messages.getError()
+		request.promptParts, err = [3]span{body.Tools, body.Messages.position}, body.Messages.getError()
 	case workerv1.Endpoint_ENDPOINT_COMPLETIONS:
-		request.openingHash = body.Prompt.hash
+		request.promptParts = [3]span{body.Prompt.position}
 		if !body.Prompt.isValid {
 			err = newParameterError("prompt", "must be a string, an array of token IDs, or an array of either")
 		}
 	default:
-		request.openingHash = body.Input.hash
+		request.promptParts = [3]span{body.Tools, body.Instructions, body.Input.position}
 		request.IsStreamed = body.Stream && endpoint == workerv1.Endpoint_ENDPOINT_RESPONSES
 		err = body.checkStatelessInput()
 	}
@@ -273,10 +257,8 @@ func (b *requestBody) checkStatelessInput() *RequestError {
 // conversation is a summary of messages, whose number only the body's size limits.
 type conversation struct {
 	messageCount int
-	// openingHash covers the messages up to the first of the user.
-	openingHash    uint64
-	hasUserMessage bool
-	hasTensor      bool
+	position     span
+	hasTensor    bool
 	// firstError is that of an invalid message.
 	firstError *RequestError
 }
@@ -287,12 +269,14 @@ func (c *conversation) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return json.UnmarshalDecode(decoder, new([]message)) // It accepts null.
 	}
 	_, err := decoder.ReadToken()
+	c.position.start = int(decoder.InputOffset())
 	var next message
 	for err == nil && decoder.PeekKind() != ']' {
 		next = message{}
 		err = json.UnmarshalDecode(decoder, &next)
 		c.addMessage(next)
 	}
+	c.position.end = int(decoder.InputOffset())
 	if err == nil {
 		_, err = decoder.ReadToken()
 	}
@@ -300,15 +284,12 @@ func (c *conversation) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 }
 
 func (c *conversation) addMessage(next message) {
-	const hashMultiplier = 31
 	switch {
 	case c.firstError != nil:
 	case next.Role == "":
 		c.firstError = newParameterError(fmt.Sprintf("messages[%d].role", c.messageCount), "is required")
 	case next.Content.isInvalid:
 		c.firstError = newParameterError(fmt.Sprintf("messages[%d].content", c.messageCount), "must be a string or an array of parts")
-	case !c.hasUserMessage:
-		c.openingHash, c.hasUserMessage = c.openingHash*hashMultiplier+next.Content.hash, next.Role == "user"
 	}
 	c.hasTensor = c.hasTensor || next.Content.hasTensor
 	c.messageCount++

@@ -62,7 +62,7 @@ func TestValidBody(t *testing.T) {
 	request := parseValidRequest(t, chatEndpoint, `{"model":"m","stream":true,"stream_options":{"include_usage":true},"max_tokens":5,
 		"max_completion_tokens":7,"n":1,"tools":[],"logprobs":false,"functions":null,"temperature":0.5,
 		"messages":[{"role":"user","content":[{"type":"text","text":"hi"}]},{"role":"assistant","content":null}]}`)
-	request.openingHash = 0
+	request.promptParts = [3]span{}
 	require.Equal(t, Request{Model: "m", IsStreamed: true, IncludeUsage: true, MaxTokens: 7}, request)
 }
 
@@ -91,23 +91,6 @@ func TestTokenArraysAreNotDecoded(t *testing.T) {
 		_, err := ParseRequest(textEndpoint, body, testTokenLimit)
 		require.Nil(t, err)
 	}), 100.0)
-}
-
-func TestAffinityKeyIdentifiesConversation(t *testing.T) {
-	getChatKey := func(system, user, laterTurns string) uint64 {
-		return parseValidRequest(t, chatEndpoint,
-			`{"messages":[{"role":"system","content":"`+system+`"},{"role":"user","content":"`+user+`"}`+laterTurns+`]}`).GetAffinityKey(0)
-	}
-	require.Equal(t, getChatKey("a", "b", ""), getChatKey("a", "b", `,{"role":"assistant","content":"c"},{"role":"user","content":"d"}`))
-	require.NotEqual(t, getChatKey("a", "b", ""), getChatKey("a", "c", ""))
-	require.NotEqual(t, getChatKey("a", "b", ""), getChatKey("b", "a", ""))
-
-	getPromptKey := func(prompt string) uint64 {
-		return parseValidRequest(t, textEndpoint, `{"prompt":`+prompt+`}`).GetAffinityKey(0)
-	}
-	prefix := strings.Repeat("x", promptAffinitySize)
-	require.Equal(t, getPromptKey(`"`+prefix+`"`), getPromptKey(`["`+prefix+` and more"]`))
-	require.NotEqual(t, getPromptKey(`"a"`), getPromptKey(`"b"`))
 }
 
 func FuzzParseRequest(f *testing.F) {

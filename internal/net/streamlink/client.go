@@ -47,7 +47,8 @@ type Client struct {
 	// The reading goroutine owns acceptsEndParts and partialEnd, the End whose parts are arriving.
 	acceptsEndParts bool
 	partialEnd      event
-	// It also owns hasPaceSubscription.
+	// It also owns the buffer blockChanges, and hasPaceSubscription.
+	blockChanges        []BlockChange
 	hasPaceSubscription bool
 	pace                atomic.Pointer[workerv1.Pace]
 }
@@ -141,6 +142,8 @@ func (c *Client) Run(ctx context.Context, receiver Receiver) error {
 			return c.credit.receiveCredit(e)
 		case eventEndPart:
 			return c.joinEndPart(e, receiver)
+		case eventPromptLoad:
+			return c.receivePromptLoad(e, receiver)
 		case eventPace:
 			return c.receivePace(e)
 		default:

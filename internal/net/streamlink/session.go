@@ -48,6 +48,7 @@ var endBodyNumber = findBodyNumber(&workerv1.End{})
 type Session struct {
 	*link
 	loadFlushScheduled   atomic.Bool
+	isPromptLoadDue      atomic.Bool
 	hasPaceSubscriber    atomic.Bool
 	unansweredProbeCount atomic.Int64
 	hasReceivedClaim     atomic.Bool
@@ -72,6 +73,10 @@ func (s *Session) SetLoad(streamCount int) { s.SetLoads(streamCount, 0) }
 // SetLoads is SetLoad with the part of the streams that has low priority, for PeerPreemptibleLoad.
 func (s *Session) SetLoads(streamCount, preemptibleCount int) {
 	s.localLoad.Store(uint32(min(preemptibleCount, maxPreemptibleLoad))<<loadBitCount | uint32(min(streamCount, maxLoad)))
+	s.scheduleLoadFlush()
+}
+
+func (s *Session) scheduleLoadFlush() {
 	needsTimer := s.loadFlushScheduled.CompareAndSwap(false, true)
 	if needsTimer {
 		time.AfterFunc(loadFlushDelay, s.flushLoad)
@@ -83,6 +88,9 @@ func (s *Session) SendLoad() { s.flushSignal.Notify() }
 
 func (s *Session) flushLoad() {
 	s.loadFlushScheduled.Store(false)
+	if s.isPromptLoadDue.Swap(false) {
+		s.Flush()
+	}
 	// The first load also changes the interval of heartbeats.
 	if load, sentLoad := s.localLoad.Load(), s.sentLoad.Load(); load != sentLoad && (sentLoad == 0 || load != sentLoad+s.startCount.Load()) {
 		s.flushSignal.Notify()

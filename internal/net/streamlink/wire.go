@@ -70,6 +70,8 @@ const (
 	eventWindow = lastOutputKind + 6
 	// eventLagProbe is empty. A Client returns it as soon as it has read it.
 	eventLagProbe = lastOutputKind + 7
+	// eventPromptLoad is a Session's PromptLoad in uvarints, and then the uvarint Index and the 8 bytes of Key of each BlockChange.
+	eventPromptLoad = lastOutputKind + 8
 )
 
 var errMalformedBatch = errors.New("malformed batch frame")

@@ -17,11 +17,8 @@ func newWorkers(slotCounts ...int) []Worker {
 }
 
 // addStream chooses as a router does, and reports whether a slot was free.
-func addStream(workers []Worker, affinityKey uint64) bool {
-	index, ok := ChooseByAffinity(workers, affinityKey, 1.25)
-	if !ok {
-		index, ok = ChooseByLoad(workers)
-	}
+func addStream(workers []Worker, promptHash uint64) bool {
+	index, ok := ChooseByCost(workers, Request{PromptHash: promptHash})
 	if ok {
 		workers[index].Load++
 	}
@@ -39,37 +36,56 @@ func TestEverySlotIsUsedAndNoneTwice(t *testing.T) {
 	require.False(t, addStream(nil, 1))
 }
 
-func TestBusyConversationCannotOverloadItsWorker(t *testing.T) {
+func TestBusyPrefixCannotOverloadItsWorker(t *testing.T) {
+	const prefixSize = 4 << 10
 	workers := newWorkers(1000, 1000, 1000, 1000)
 	for range 2000 {
-		require.True(t, addStream(workers, 42))
+		index, ok := ChooseByCost(workers, Request{PromptHash: 42})
+		require.True(t, ok)
+		workers[index].Load++
+		workers[index].CachedSize = prefixSize
 	}
 	for _, worker := range workers {
 		require.LessOrEqual(t, worker.Load, 630, "1.25 times the mean of 500")
 	}
 }
 
-func TestLosingWorkerMovesOnlyItsConversations(t *testing.T) {
+func TestRoutersWithTheSameReportsSpreadRequestsAndKeepCopiesTogether(t *testing.T) {
 	workers := newWorkers(256, 256, 256, 256, 256)
-	keyCounts := make([]int, len(workers))
-	for key := range uint64(10_000) {
-		before, _ := ChooseByAffinity(workers, key, 1.25)
-		keyCounts[before]++
-		if after, _ := ChooseByAffinity(workers[:4], key, 1.25); before != 4 {
-			require.Equal(t, before, after)
+	for index := range workers {
+		workers[index].Load = 100 + index
+	}
+	requestCounts := make([]int, len(workers))
+	for promptHash := range uint64(10_000) {
+		index, _ := ChooseByCost(workers, Request{PromptHash: promptHash})
+		requestCounts[index]++
+		if withoutLast, _ := ChooseByCost(workers[:4], Request{PromptHash: promptHash}); index != 4 {
+			require.Equal(t, index, withoutLast)
 		}
 	}
-	require.InDeltaSlice(t, []int{2000, 2000, 2000, 2000, 2000}, keyCounts, 200)
+	require.InDeltaSlice(t, []int{2000, 2000, 2000, 2000, 2000}, requestCounts, 200)
 }
 
-func TestAffinityKeepsNoIndex(t *testing.T) {
-	workers := newWorkers(256, 256)
-	// The mean of several runs omits the runtime's own allocations. An index would grow in each.
-	require.Zero(t, testing.AllocsPerRun(20, func() {
-		for range 100_000 {
-			ChooseByAffinity(workers, rand.Uint64(), 1.25)
+func TestCachedPrefixIsWorthABoundedLoad(t *testing.T) {
+	for name, example := range map[string]struct {
+		cached    Worker
+		isCheaper bool
+	}{
+		"one block":             {Worker{CachedSize: 1 << 10, Load: 8}, true},
+		"short backlog":         {Worker{CachedSize: 100_000, BacklogSize: 300_000}, true},
+		"long backlog":          {Worker{CachedSize: 100_000, BacklogSize: 500_000}, false},
+		"long contexts":         {Worker{CachedSize: 10_000, ContextSize: 2_000_000}, false},
+		"slight lack of memory": {Worker{CachedSize: 100_000, KVExcess: 50_000}, true},
+		"lack of memory":        {Worker{CachedSize: 100_000, KVExcess: 150_000}, false},
+	} {
+		workers := newWorkers(256, 256, 256)
+		example.cached.SlotCount, example.cached.Weight = 256, 1
+		workers[1] = example.cached
+		for promptHash := range uint64(20) {
+			index, _ := ChooseByCost(workers, Request{PromptHash: promptHash})
+			require.Equal(t, example.isCheaper, index == 1, name)
 		}
-	}))
+	}
 }
 
 func TestRestartedWorkerIsNotFlooded(t *testing.T) {
@@ -87,4 +103,13 @@ func TestRestartedWorkerIsNotFlooded(t *testing.T) {
 	require.LessOrEqual(t, workers[0].Load, 26)
 	require.InDelta(t, 0.5, health.GetWeight(now.Add(RampDuration/2)), 0.001)
 	require.InDelta(t, 1, health.GetWeight(now.Add(time.Hour)), 0.001)
+}
+
+func TestShortBacklogMattersOnASlowEngine(t *testing.T) {
+	workers := newWorkers(4, 4)
+	workers[0].BacklogSize, workers[1].Load = 1000, 2
+	for promptHash := range uint64(20) {
+		index, _ := ChooseByCost(workers, Request{PromptHash: promptHash, ReferenceDelay: time.Minute})
+		require.Equal(t, 1, index)
+	}
 }

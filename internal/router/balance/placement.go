@@ -2,6 +2,7 @@ package balance
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -10,6 +11,12 @@ const (
 	maxSeparatedShare = 0.8
 	// MaxStartBacklog is the prefill backlog above which a new request is better served by another worker.
 	MaxStartBacklog = 300 * time.Millisecond
+	// maxIdleBacklog is the prefill backlog up to which packing treats an engine as idle.
+	maxIdleBacklog = 50 * time.Millisecond
+	// A pool overflows above poolLoadFactor times the site's utilization, but not below lightUtilization, where the mean is no useful bound.
+	poolLoadFactor, lightUtilization = 1.25, 0.25
+	// A request leaves its pool for a worker that has minPoolExitGain more bytes of its prompt.
+	minPoolExitGain = 16 << 10
 )
 
 // Pools divides a site's workers, in order of name, by whether their streams can migrate. The
@@ -29,76 +36,50 @@ func SplitPools(workerCount int, unmovableShare float64) Pools {
 	return Pools{UnmovableEnd: min(max(int(math.Ceil(boundary)), 1), workerCount), MovableStart: int(boundary)}
 }
 
-// Request is what the choice of a worker depends on.
-type Request struct {
-	AffinityKey uint64
-	// PrefillDuration is the most that the worker of AffinityKey can save.
-	PrefillDuration time.Duration
-	IsUnmovable     bool
-}
-
-// Policy chooses the workers for new streams.
-type Policy struct {
-	// AffinityLoadFactor is the loadFactor of ChooseByAffinity. 0 turns affinity off.
-	AffinityLoadFactor float64
-	Pools              Pools
-}
-
-// Choice is a worker's index.
-type Choice struct {
-	Index       int
-	HasAffinity bool
-}
-
-// ChooseWorker prefers request's pool, as long as that costs no latency. ok is false if every worker is full.
-func (p Policy) ChooseWorker(workers []Worker, request Request) (choice Choice, ok bool) {
-	start, end := p.Pools.MovableStart, len(workers)
+// ChooseWorker is ChooseByCost, but prefers the request's pool as long as that costs no latency.
+func (p Pools) ChooseWorker(workers []Worker, request Request) (index int, ok bool) {
+	start, end := p.MovableStart, len(workers)
 	if request.IsUnmovable {
-		start, end = 0, p.Pools.UnmovableEnd
+		start, end = 0, p.UnmovableEnd
 	}
-	if end-start == len(workers) {
-		return p.chooseAmong(workers, request)
+	cheapest, ok := ChooseByCost(workers, request)
+	if !ok || end-start == len(workers) {
+		return cheapest, ok
 	}
-	maxUtilization := getUtilizationLimit(workers, max(p.AffinityLoadFactor, defaultLoadFactor))
+	maxUtilization := getUtilizationLimit(workers)
 	isAcceptable := func(worker Worker) bool {
-		return worker.hasFreeSlot() && worker.getNextUtilization() <= maxUtilization && worker.Backlog <= MaxStartBacklog
+		return worker.hasFreeSlot() && worker.getNextUtilization() <= maxUtilization && !worker.LacksKVMemory() &&
+			(worker.Backlog <= MaxStartBacklog || worker.GetUnjustifiedBacklog() == 0) && worker.CachedSize+minPoolExitGain > workers[cheapest].CachedSize
 	}
-	choice, ok = p.chooseAmong(workers[start:end], request)
-	choice.Index += start
-	if ok && (isAcceptable(workers[choice.Index]) || choice.HasAffinity && workers[choice.Index].getNextUtilization() <= maxUtilization) {
-		return choice, true
+	if index, ok := ChooseByCost(workers[start:end], request); ok && isAcceptable(workers[start+index]) {
+		return start + index, true
 	}
 	// An unmovable stream overflows to as few workers as possible.
-	for index := 0; request.IsUnmovable && index < len(workers); index++ {
-		if isAcceptable(workers[index]) {
-			return Choice{Index: index}, true
-		}
+	if index := slices.IndexFunc(workers, isAcceptable); request.IsUnmovable && index >= 0 {
+		return index, true
 	}
-	choice.Index, ok = ChooseByLoad(workers)
-	return Choice{Index: choice.Index}, ok
+	return cheapest, true
 }
 
-func (p Policy) chooseAmong(workers []Worker, request Request) (Choice, bool) {
-	if p.AffinityLoadFactor != 0 {
-		index, ok := ChooseByAffinity(workers, request.AffinityKey, p.AffinityLoadFactor)
-		if ok && workers[index].Backlog <= request.PrefillDuration+backlogTolerance {
-			return Choice{Index: index, HasAffinity: true}, true
-		}
+func getUtilizationLimit(workers []Worker) float64 {
+	var totalLoad, totalSlots float64
+	for _, worker := range workers {
+		totalLoad += float64(worker.Load + 1)
+		totalSlots += worker.getWeightedSlots()
 	}
-	index, ok := ChooseByLoad(workers)
-	return Choice{Index: index}, ok
+	return max(lightUtilization, poolLoadFactor*totalLoad/totalSlots)
 }
 
 // ChooseForPacking returns the index of the first worker whose engine is nearly idle, and otherwise that
 // with the least backlog. The workers that the leader drains last thus fill first, and no stream moves twice.
 // Those of the unmovable pool come last, since its streams would overflow to others. ok is false if each
-// worker is full or above maxBacklog.
+// worker is full, lacks KV memory, or is above maxBacklog.
 func (p Pools) ChooseForPacking(workers []Worker, maxBacklog time.Duration) (index int, ok bool) {
 	for offset := range workers {
 		candidate := (p.MovableStart + offset) % len(workers)
 		switch worker := workers[candidate]; {
-		case !worker.hasFreeSlot() || worker.Backlog > maxBacklog:
-		case worker.Backlog <= backlogTolerance/2:
+		case !worker.hasFreeSlot() || worker.LacksKVMemory() || worker.Backlog > maxBacklog:
+		case worker.Backlog <= maxIdleBacklog:
 			return candidate, true
 		case !ok || worker.Backlog < workers[index].Backlog:
 			index, ok = candidate, true

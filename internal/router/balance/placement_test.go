@@ -16,7 +16,7 @@ func TestUnmovableStreamsStayOnFewWorkersAndTheLoadStaysEven(t *testing.T) {
 	}
 	for share, maxWorkerCount := range map[float64]float64{0.02: 1.5, 0.3: 4.2, 0.5: 6.2} {
 		workers, random := newWorkers(slices.Repeat([]int{32}, 10)...), rand.New(rand.NewPCG(1, 2))
-		policy := Policy{AffinityLoadFactor: 1.25, Pools: SplitPools(len(workers), share)}
+		pools := SplitPools(len(workers), share)
 		var open []stream
 		var workerCountSum, highestLoad int
 		const stepCount = 20_000
@@ -26,11 +26,11 @@ func TestUnmovableStreamsStayOnFewWorkersAndTheLoadStaysEven(t *testing.T) {
 				workers[open[index].workerIndex].Load--
 				open = slices.Delete(open, index, index+1)
 			}
-			request := Request{AffinityKey: random.Uint64(), IsUnmovable: random.Float64() < share}
-			choice, ok := policy.ChooseWorker(workers, request)
+			promptHash, isUnmovable := random.Uint64(), random.Float64() < share
+			index, ok := pools.ChooseWorker(workers, Request{PromptHash: promptHash, IsUnmovable: isUnmovable})
 			require.True(t, ok)
-			workers[choice.Index].Load++
-			open, highestLoad = append(open, stream{choice.Index, request.IsUnmovable}), max(highestLoad, workers[choice.Index].Load)
+			workers[index].Load++
+			open, highestLoad = append(open, stream{index, isUnmovable}), max(highestLoad, workers[index].Load)
 			pinned := map[int]bool{}
 			for _, listed := range open {
 				if listed.isUnmovable {
@@ -49,23 +49,27 @@ func TestPoolsNeverCauseARefusal(t *testing.T) {
 		for _, isUnmovable := range []bool{false, true} {
 			workers := newWorkers(0, 0, 0, 0)
 			workers[freeIndex].SlotCount, workers[freeIndex].Backlog = 1, time.Minute
-			choice, ok := Policy{AffinityLoadFactor: 1.25, Pools: SplitPools(4, 0.5)}.ChooseWorker(workers, Request{IsUnmovable: isUnmovable})
+			index, ok := SplitPools(4, 0.5).ChooseWorker(workers, Request{IsUnmovable: isUnmovable})
 			require.True(t, ok)
-			require.Equal(t, freeIndex, choice.Index)
+			require.Equal(t, freeIndex, index)
 		}
 	}
 }
 
-func TestRequestLeavesItsWorkerOnlyIfTheBacklogExceedsWhatTheCacheSaves(t *testing.T) {
-	workers, policy := newWorkers(8, 8, 8), Policy{AffinityLoadFactor: 1.25, Pools: SplitPools(3, 0)}
-	own, _ := policy.ChooseWorker(workers, Request{})
-	workers[own.Index].Backlog = time.Second
-	for range 100 {
-		long, _ := policy.ChooseWorker(workers, Request{PrefillDuration: time.Second})
-		require.Equal(t, own, long)
-		short, _ := policy.ChooseWorker(workers, Request{PrefillDuration: 100 * time.Millisecond})
-		require.NotEqual(t, own.Index, short.Index)
+func TestRequestLeavesItsPoolOnlyForALongCachedPrefix(t *testing.T) {
+	for cachedSize, expectedIndex := range map[int]int{2 << 10: 0, 100 << 10: 3} {
+		workers := newWorkers(8, 8, 8, 8)
+		workers[3].CachedSize = cachedSize
+		index, _ := SplitPools(4, 0.25).ChooseWorker(workers, Request{IsUnmovable: true})
+		require.Equal(t, expectedIndex, index)
 	}
+}
+
+func TestPackingSkipsAWorkerWithoutKVMemory(t *testing.T) {
+	workers := newWorkers(8, 8)
+	workers[0].KVExcess = 1
+	index, _ := SplitPools(2, 0).ChooseForPacking(workers, time.Second)
+	require.Equal(t, 1, index)
 }
 
 func TestPackingFillsTheFirstWorkersAsFastAsTheirPrefillAllows(t *testing.T) {

@@ -4,96 +4,93 @@ package balance
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 )
 
+// A worker's cost for a request is in bytes of prefill at ReferencePrefillSize a second. journal/prefix-index.md has what each weight gains.
 const (
-	// lightUtilization is the utilization up to which affinity ignores the site's
-	// mean, which is too small at low load to be a useful bound.
-	lightUtilization = 0.25
-	// defaultLoadFactor bounds a pool's utilization if affinity has no higher bound.
-	defaultLoadFactor = 1.25
-	// backlogTolerance is the difference in prefill backlog that does not affect a choice.
-	backlogTolerance = 100 * time.Millisecond
+	// ReferencePrefillSize is what eight current GPUs prefill in a second for a model of 70B parameters.
+	ReferencePrefillSize = 100_000
+	// prefillWeight applies to the request's own prefill, which also delays the worker's other requests, and to the part that exceeds the free KV memory.
+	prefillWeight = 4
+	// Each contextDivisor bytes of the open streams cost 1, because every decode step reads them.
+	contextDivisor = 20
+	// The streams of a full worker cost fullWorkerCost, but each at most maxStreamCost.
+	fullWorkerCost, maxStreamCost = 128 << 10, 2 << 10
+	// Loads within loadTolerance of the least count as equal. Routers would otherwise all choose one worker until its next report.
+	loadTolerance = 8 << 10
 )
 
-// Worker is a candidate for a request.
+// Worker is a candidate for a request. Sizes are in bytes of prompts, and include the requests of all routers.
 type Worker struct {
-	// NameHash is equal at every router, so that all choose the same worker for
-	// a conversation.
+	// NameHash is equal at every router, so that all break a tie in the same way.
 	NameHash uint64
-	// Load is the worker's open streams, from all routers.
+	// Load is the open streams.
 	Load      int
 	SlotCount int
 	// Weight, in (0, 1], scales the worker's share of requests.
 	Weight float64
-	// Backlog is the estimated prefill of this router's streams that have no token yet.
-	Backlog time.Duration
+	// BacklogSize is the uncached prompts that have no token yet, and Backlog the time for which they delay another.
+	BacklogSize int
+	Backlog     time.Duration
+	ContextSize int
+	// CachedSize is the part of the request's prompt that the worker has, and KVExcess the part for which it lacks KV memory.
+	CachedSize, KVExcess int
 }
 
-func (w Worker) hasFreeSlot() bool { return w.Load < w.SlotCount }
+func (w *Worker) hasFreeSlot() bool { return w.Load < w.SlotCount }
 
-func (w Worker) getWeightedSlots() float64 { return float64(w.SlotCount) * w.Weight }
+func (w *Worker) getWeightedSlots() float64 { return float64(w.SlotCount) * w.Weight }
 
 // getNextUtilization returns the utilization with one more stream.
-func (w Worker) getNextUtilization() float64 { return float64(w.Load+1) / w.getWeightedSlots() }
+func (w *Worker) getNextUtilization() float64 { return float64(w.Load+1) / w.getWeightedSlots() }
 
-// ChooseByAffinity returns the index of the worker that rendezvous hashing
-// assigns to affinityKey. ok is false if that worker is full, or its utilization
-// would exceed loadFactor times the mean. No state is kept for a key, so memory
-// does not grow with the number of conversations.
-func ChooseByAffinity(workers []Worker, affinityKey uint64, loadFactor float64) (index int, ok bool) {
-	var bestScore uint64
-	for candidate, worker := range workers {
-		if score := mixBits(worker.NameHash ^ affinityKey); score >= bestScore {
-			index, bestScore = candidate, score
-		}
-	}
-	if len(workers) == 0 || !workers[index].hasFreeSlot() {
-		return 0, false
-	}
-	return index, workers[index].getNextUtilization() <= getUtilizationLimit(workers, loadFactor)
+// GetUnjustifiedBacklog returns the part of BacklogSize for which an idle worker without a cache would be cheaper.
+func (w *Worker) GetUnjustifiedBacklog() int { return max(w.BacklogSize-prefillWeight*w.CachedSize, 0) }
+
+// LacksKVMemory reports whether an idle worker without a cache would be cheaper because of KVExcess.
+func (w *Worker) LacksKVMemory() bool { return w.KVExcess > w.CachedSize }
+
+// Request is what the choice of a worker depends on, beside the candidates.
+type Request struct {
+	PromptHash uint64
+	// ReferenceDelay is the time for which a prefill of ReferencePrefillSize delays others. Above 1 s, it raises the cost of each byte.
+	ReferenceDelay time.Duration
+	IsUnmovable    bool
 }
 
-func getUtilizationLimit(workers []Worker, loadFactor float64) float64 {
-	var totalLoad, totalSlots float64
-	for _, worker := range workers {
-		totalLoad += float64(worker.Load + 1)
-		totalSlots += worker.getWeightedSlots()
+// ChooseByCost returns the index of the cheapest worker that has a free slot. ok is false if there is none. Rendezvous
+// hashing of the prompt breaks ties, so the copies of a request that crashes engines reach few of them.
+func ChooseByCost(workers []Worker, request Request) (index int, ok bool) {
+	maxSlotCount := 0
+	for candidate := range workers {
+		maxSlotCount = max(maxSlotCount, workers[candidate].SlotCount)
 	}
-	return max(lightUtilization, loadFactor*totalLoad/totalSlots)
-}
-
-// ChooseByLoad returns the index of the less utilized of two random workers
-// that have a free slot and about the least backlog. ok is false if every worker is full.
-func ChooseByLoad(workers []Worker) (index int, ok bool) {
-	leastBacklog := time.Duration(math.MaxInt64)
-	for _, worker := range workers {
-		if worker.hasFreeSlot() {
-			leastBacklog = min(leastBacklog, worker.Backlog)
+	fullCost, byteCost := float64(min(fullWorkerCost, maxStreamCost*maxSlotCount)), max(request.ReferenceDelay.Seconds(), 1)
+	getLoadCost := func(worker *Worker) float64 {
+		return byteCost*float64(worker.BacklogSize) + float64(worker.ContextSize/contextDivisor) + fullCost*worker.getNextUtilization()
+	}
+	leastLoadCost := math.Inf(1)
+	for candidate := range workers {
+		if worker := &workers[candidate]; worker.hasFreeSlot() {
+			leastLoadCost = min(leastLoadCost, getLoadCost(worker))
 		}
 	}
-	var sample [2]int
-	freeCount := 0
-	for candidate, worker := range workers {
-		if !worker.hasFreeSlot() || worker.Backlog-leastBacklog > backlogTolerance {
+	leastCost, bestScore := math.Inf(1), uint64(0)
+	for candidate := range workers {
+		worker := &workers[candidate]
+		if !worker.hasFreeSlot() {
 			continue
 		}
-		// Reservoir sampling.
-		position := freeCount
-		freeCount++
-		if position >= len(sample) {
-			position = rand.IntN(freeCount)
+		cost := max(getLoadCost(worker), leastLoadCost+loadTolerance) + prefillWeight*byteCost*float64(worker.KVExcess-worker.CachedSize)
+		if cost > leastCost {
+			continue
 		}
-		if position < len(sample) {
-			sample[position] = candidate
+		if score := mixBits(worker.NameHash ^ request.PromptHash); cost < leastCost || score > bestScore {
+			index, ok, leastCost, bestScore = candidate, true, cost, score
 		}
 	}
-	if freeCount > 1 && workers[sample[1]].getNextUtilization() < workers[sample[0]].getNextUtilization() {
-		return sample[1], true
-	}
-	return sample[0], freeCount > 0
+	return index, ok
 }
 
 // mixBits is the finalizer of SplitMix64.

@@ -57,6 +57,7 @@ func (s *Server) readCompletionRequest(request *http.Request, rank admission.Ran
 		return nil, refusal
 	}
 	sink.isStreamed, sink.call.bodySize = parsed.IsStreamed, uint32(len(body))
+	prompt := parsed.SummarizePrompt(body, key.GetHash())
 	return &workerv1.Request{
 		Endpoint:      sink.endpoint,
 		Body:          body,
@@ -65,7 +66,9 @@ func (s *Server) readCompletionRequest(request *http.Request, rank admission.Ran
 		TraceParent:   sink.call.traceParent,
 		TraceState:    sink.call.readTraceState(request),
 		MinEpoch:      minEpoch,
-		AffinityKey:   parsed.GetAffinityKey(sink.call.clientHash),
+		PromptHash:    prompt.Hash,
+		PromptSize:    uint32(prompt.Size),
+		BlockHashes:   prompt.BlockHashes,
 		Priority:      int32(key.Priority),
 		KeyHash:       key.GetHash(),
 		ResponseId:    sink.call.responseID,

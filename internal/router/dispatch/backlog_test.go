@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 )
@@ -59,13 +58,10 @@ func TestRequestDoesNotTimeOutBesideAFreeSlot(t *testing.T) {
 }
 
 func TestConcurrentPrefillIsNotReportedAsABacklog(t *testing.T) {
-	// Without affinity, the larger site always uses an idle engine.
+	// The larger site always uses an idle engine.
 	for _, engineCount := range []int{2, 32} {
 		t.Run(fmt.Sprint(engineCount), func(t *testing.T) {
-			bubble.Run(t, func(t *testing.T) {
-				config := DefaultConfig()
-				config.AffinityLoadFactor = 0
-				f := newConfiguredFixture(t, "east", config)
+			runWithFixture(t, func(t *testing.T, f *fixture) {
 				for range engineCount {
 					f.addEngine(64, digest1).firstTokenDelay = 400 * time.Millisecond
 				}

@@ -25,9 +25,8 @@ type Config struct {
 	StreamTimeout time.Duration `yaml:"stream_timeout"`
 	// SilenceMargin is added to each timeout after which a silent worker or peer is avoided or disconnected.
 	SilenceMargin time.Duration `yaml:"silence_margin"`
-	// AffinityLoadFactor is the multiple of the site's mean utilization up to
-	// which a conversation stays on its worker. 0 turns prefix affinity off.
-	AffinityLoadFactor float64 `yaml:"affinity_load_factor"`
+	// AffinityLoadFactor has no effect. It is in the configuration files of earlier releases.
+	AffinityLoadFactor float64 `yaml:"affinity_load_factor,omitempty"`
 	// EjectionFactor is the multiple of the site's median latency above which a
 	// worker is ejected.
 	EjectionFactor float64 `yaml:"ejection_factor"`
@@ -43,7 +42,6 @@ func DefaultConfig() Config {
 		FirstTokenTimeout:   10 * time.Minute,
 		TokenTimeout:        time.Minute,
 		StreamTimeout:       time.Hour,
-		AffinityLoadFactor:  1.25,
 		EjectionFactor:      2.5,
 	}
 }
@@ -67,8 +65,6 @@ func (c Config) Validate() error {
 		return fmt.Errorf("stream_timeout %v must be positive", c.StreamTimeout)
 	case c.SilenceMargin < 0:
 		return fmt.Errorf("silence_margin %v must not be negative", c.SilenceMargin)
-	case c.AffinityLoadFactor != 0 && !(c.AffinityLoadFactor >= 1):
-		return fmt.Errorf("affinity_load_factor %v must be 0, or at least 1", c.AffinityLoadFactor)
 	case !(c.EjectionFactor > 1):
 		return fmt.Errorf("ejection_factor %v must be above 1", c.EjectionFactor)
 	}

@@ -125,7 +125,7 @@ func (e *testEngine) countPrefills() int {
 // startPrompt starts a request with a unique body of about promptSize bytes, which begins with prefix.
 func (f *fixture) startPrompt(prefix string, promptSize int, tokenCount uint32) *testClient {
 	body := fmt.Appendf(nil, "%s%0*d", prefix, promptSize, f.requestCount)
-	return f.startRequest(&workerv1.Request{Body: body, MaxTokens: tokenCount, AffinityKey: xxhash.Sum64(body)})
+	return f.startRequest(&workerv1.Request{Body: body, MaxTokens: tokenCount, PromptHash: xxhash.Sum64(body)})
 }
 
 // calibratePrefill gives the router samples of its engines' speed.

@@ -33,6 +33,13 @@ func registerGauges(registry prometheus.Registerer, router *services) {
 		return peerCount
 	})
 	addGauge("gulmora_router_queued_requests", "Requests that wait for a slot or for a cutover.", slots.queue.CountEntries)
+	addGauge("gulmora_router_occupied_slots", "Load of the site's workers in slots, by streams, KV memory or prefill backlog.", func() (slotCount int) {
+		estimate := router.prefill.GetEstimate()
+		for _, connected := range slots.workers.members {
+			slotCount += connected.countOccupiedSlots(viewPreemptible, estimate)
+		}
+		return slotCount
+	})
 	addGauge("gulmora_router_ready_slots", "Slots of the site's healthy workers that have the current version ready.", func() int {
 		return slots.workers.countReadySlots(controlapi.GetDigest(slots.desired.GetCurrent()), time.Now())
 	})

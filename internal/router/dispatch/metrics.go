@@ -56,7 +56,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		migrations:            newCounter("gulmora_router_migrations_total", "Streams moved off a draining or slow worker."),
 		migrationOverruns:     newCounter("gulmora_router_migration_overruns_total", "Targets of migrations that had no token before the stream's reserve ran out."),
 		repeatedPrefillTokens: newCounter("gulmora_router_repeated_prefill_tokens_total", "Prompt and response tokens that this site's engines read again for migrations and resumptions."),
-		affinityMatches:       newCounter("gulmora_router_affinity_matches_total", "Attempts sent to the conversation's own worker."),
+		affinityMatches:       newCounter("gulmora_router_affinity_matches_total", "Attempts sent to a worker that has cached a part of their prompt."),
 		ejections:             newCounter("gulmora_router_ejections_total", "Ejections of slow workers."),
 		retries: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "gulmora_router_retries_total",

@@ -13,7 +13,7 @@ import (
 
 const (
 	// Low priority leaves one in headroomDivisor of each worker's and each site's slots free, so that
-	// ordinary variation of the other traffic preempts nothing and keeps its affinity.
+	// ordinary variation of the other traffic preempts nothing and can use its cached prompts.
 	headroomDivisor = 20
 	// maxLowPriorityBacklog is the prefill backlog above which a worker is not idle, whatever its free slots.
 	maxLowPriorityBacklog = 50 * time.Millisecond
@@ -58,7 +58,7 @@ func (p *workerPool) chooseIdleWorker(request *slotRequest, isEligible func(*wor
 	}
 	estimate := p.prefill.GetEstimate()
 	return p.chooseInView(request, viewIdle, func(candidate *worker) bool {
-		return isEligible(candidate) && candidate.getBacklog(estimate) <= maxLowPriorityBacklog
+		return isEligible(candidate) && candidate.getBacklog(estimate) <= maxLowPriorityBacklog && candidate.countKVSlots(viewIdle) < candidate.getSlotCount()
 	})
 }
 

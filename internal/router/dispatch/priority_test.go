@@ -38,8 +38,8 @@ func TestOnlyARolloutPrefersAPreemptibleSlotToAFreeOne(t *testing.T) {
 		require.Same(t, nearlyFull, f.receiveAttempt(0).worker)
 
 		f.ApplyDesiredState(&controlv1.DesiredState{Assignments: map[string]string{"worker1": "v2"}})
-		for affinityKey := range uint64(8) {
-			f.startRequest(&workerv1.Request{AffinityKey: affinityKey})
+		for promptHash := range uint64(8) {
+			f.startRequest(&workerv1.Request{PromptHash: promptHash})
 			require.Same(t, fullOfLowPriority, f.receiveAttempt(0).worker)
 		}
 	})

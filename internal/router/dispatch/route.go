@@ -236,6 +236,9 @@ func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) (awaited waitque
 		if err == nil {
 			s.state, s.attempt, s.backlog, s.lastProgressAt = stateStarting, assigned, request.backlog, time.Now()
 			s.loadEntry.SetVersion(s.getDigest())
+			if s.cachedSize = request.cachedSize; s.cachedSize > 0 {
+				s.services.metrics.affinityMatches.Inc()
+			}
 			if !s.response.isPinned() {
 				s.response.label.Worker = tried.member.Name
 			}
@@ -248,7 +251,8 @@ func (s *Stream) startAttempt(key waitqueue.Key, now time.Time) (awaited waitque
 
 func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	request := &slotRequest{
-		stream: s, now: now, digest: s.getDigest(), affinityKey: s.request.GetAffinityKey(), byteCount: len(s.request.GetBody()),
+		stream: s, now: now, digest: s.getDigest(), byteCount: len(s.request.GetBody()),
+		promptHash: s.request.GetPromptHash(), blockHashes: s.request.GetBlockHashes(), promptSize: s.countPrefillBytes(),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer || s.mayRelay, mayUseRelay: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
 		keyHash: s.request.GetKeyHash(), rank: s.getSlotQueue().GetRank(), peerRefusedAt: s.retry.peerRefusedAt,
@@ -267,7 +271,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		request.setMigration(false, request.excluded, migrationBacklog)
 	}
 	if s.request.GetIsStreamed() {
-		request.prefillByteCount = s.countPrefillBytes()
+		request.prefillByteCount = request.promptSize
 	}
 	// A drain preempts low priority.
 	if request.purpose == spill.PurposeStart {

@@ -139,7 +139,7 @@ func (s *scheduler) applyPeerCapacity(sender *upstream, capacity *routerv1.Capac
 	sender.spillLink.RecordCapacity(time.Now(), capacity)
 }
 
-// assignSlot prefers a healthy worker, then a peer, then any worker that can serve request, and then the queue of a peer or a relay.
+// assignSlot prefers a healthy worker that is not saturated, then a peer, then any worker that can serve request, and then the queue of a peer or a relay.
 // It returns the zero attempt if there is none, or if a queued stream precedes position. Otherwise it dequeues entry.
 func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position waitqueue.Position) attempt {
 	if request.isMigration {
@@ -186,8 +186,11 @@ func (s *scheduler) assignMigrationSlot(request *slotRequest) attempt {
 
 func (s *scheduler) choosePreferredLocked(request *slotRequest) placement {
 	chosen := s.workers.chooseHealthyWorker(request)
-	if chosen.upstream == nil {
-		chosen.upstream = s.peers.choosePeer(request)
+	if chosen.upstream != nil && (!chosen.isSaturated || request.purpose != spill.PurposeStart) {
+		return chosen
+	}
+	if peer := s.peers.choosePeer(request); peer != nil {
+		return placement{upstream: peer}
 	}
 	return chosen
 }
@@ -211,10 +214,12 @@ func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen placement) at
 		target.nextIsolationAt = request.now.Add(isolationRetryInterval)
 	}
 	reserved := attempt{id: s.lastStreamID, upstream: target, onlyIfResumable: chosen.onlyIfResumable, isTransfer: chosen.isTransfer, isRelayed: chosen.isRelayed}
+	request.cachedSize = chosen.cachedSize
 	if !target.isPeer() && request.prefillByteCount > 0 {
-		reserved.prefillByteCount = int32(request.prefillByteCount)
-		request.backlog = prefill.Backlog{PromptCount: int(target.prefillCount.Add(1) - 1), NewestAge: request.now.Sub(previousAt)}
-		target.prefillByteCount.Add(int64(request.prefillByteCount))
+		reserved.prefillByteCount = int32(max(request.prefillByteCount-chosen.cachedSize, 1))
+		request.backlog = prefill.Backlog{PromptCount: chosen.backlogCount, NewestAge: min(request.now.Sub(previousAt), request.now.Sub(chosen.backlogGrewAt))}
+		target.prefillCount.Add(1)
+		target.prefillByteCount.Add(int64(reserved.prefillByteCount))
 	}
 	return reserved
 }

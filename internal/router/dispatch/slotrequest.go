@@ -17,9 +17,12 @@ type slotRequest struct {
 	now         time.Time
 	purpose     spill.Purpose
 	digest      core.Digest
-	affinityKey uint64
 	keyHash     uint64
-	// prefillByteCount is 0 unless a first token will show the end of the prefill.
+	promptHash  uint64
+	blockHashes []uint64
+	// promptSize includes the response so far.
+	promptSize int
+	// prefillByteCount is promptSize, or 0 unless a first token will show the end of the prefill.
 	prefillByteCount int
 	byteCount        int
 	excluded         []*upstream
@@ -46,6 +49,8 @@ type slotRequest struct {
 	lacksMemory bool
 	// backlog is a result: what precedes the prompt on the chosen worker.
 	backlog prefill.Backlog
+	// cachedSize is a result: the part of the prompt that the chosen worker has.
+	cachedSize int
 }
 
 func (r *slotRequest) setMigration(mayUsePeer bool, excluded []*upstream, maxBacklog time.Duration) {
@@ -61,6 +66,11 @@ type placement struct {
 	upstream *upstream
 	// isBusy means that a healthy worker has a slot, but too long a backlog.
 	isBusy bool
+	// isSaturated means that upstream is a worker with a slot, to which an idle one of another site is preferable.
+	isSaturated bool
+	// cachedSize is the part of the prompt that the worker has. backlogCount prompts precede it there, and another router last added one at backlogGrewAt.
+	cachedSize, backlogCount int
+	backlogGrewAt            time.Time
 	// These become the fields of the attempt.
 	onlyIfResumable, isTransfer, isRelayed bool
 }

@@ -61,9 +61,10 @@ type Stream struct {
 	// The response had firstTokenCount tokens at firstTokenAt, which is zero before an attempt's first token.
 	firstTokenCount uint32
 	firstTokenAt    time.Time
-	// backlog is that of the attempt's worker at its start.
-	backlog prefill.Backlog
-	retry   retryState
+	// backlog and cachedSize are those of the attempt's worker at its start.
+	backlog    prefill.Backlog
+	cachedSize int
+	retry      retryState
 	// trial is the zero value if isFromPeer.
 	trial suspect.Trial
 	// A change of queueEntry also needs scheduler.mutex.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/prefill"
 )
 
@@ -12,7 +13,7 @@ const minIntervalCount = 8
 
 // countPrefillBytes returns the size of the prompt and of the response so far.
 func (s *Stream) countPrefillBytes() int {
-	return len(s.request.GetBody()) + int(s.response.tokenCount)*prefill.BytesPerToken
+	return openaiwire.GetPromptSize(s.request) + int(s.response.tokenCount)*openaiwire.BytesPerToken
 }
 
 // getMeanTokenInterval returns the site's mean for a young stream, or 0 if that is unknown too.
@@ -31,11 +32,12 @@ func (s *Stream) endPrefill(started *attempt, now time.Time) {
 	}
 	started.releasePrefill()
 	if s.request.GetIsResumption() {
-		promptTokenCount := cmp.Or(int(s.response.promptTokenCount), len(s.request.GetBody())/prefill.BytesPerToken)
+		promptTokenCount := cmp.Or(int(s.response.promptTokenCount), openaiwire.GetPromptSize(s.request)/openaiwire.BytesPerToken)
 		s.services.metrics.repeatedPrefillTokens.Add(float64(promptTokenCount + int(s.request.GetResumeTokenCount())))
 	} else if !isLowPriority(s.request) {
 		s.services.prefill.RecordFirstToken(now, prefill.Sample{
-			ByteCount: byteCount, Latency: now.Sub(s.lastProgressAt), Backlog: s.backlog, IsRouterSaturated: s.services.isSaturated(),
+			ByteCount: byteCount, CachedByteCount: s.cachedSize,
+			Latency: now.Sub(s.lastProgressAt), Backlog: s.backlog, IsRouterSaturated: s.services.isSaturated(),
 		})
 	}
 }
@@ -44,7 +46,8 @@ func (s *Stream) endPrefill(started *attempt, now time.Time) {
 func (s *Stream) recordDecoding(usage Usage) {
 	if intervalCount := int(s.response.tokenCount) - int(s.firstTokenCount); !s.firstTokenAt.IsZero() && intervalCount > 0 {
 		s.services.prefill.RecordDecoding(intervalCount, s.lastProgressAt.Sub(s.firstTokenAt))
-		// vLLM omits a count of 0.
-		s.services.prefill.RecordUsage(usage.PromptTokenCount, *cmp.Or(usage.CachedTokenCount, new(uint32)))
+		// vLLM reports cached tokens only with --enable-prompt-tokens-details.
+		indexedCount := uint32(int64(usage.PromptTokenCount) * int64(s.cachedSize) / int64(max(openaiwire.GetPromptSize(s.request), 1)))
+		s.services.prefill.RecordUsage(usage.PromptTokenCount, *cmp.Or(usage.CachedTokenCount, &indexedCount))
 	}
 }

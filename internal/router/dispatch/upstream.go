@@ -58,7 +58,7 @@ type upstream struct {
 	acceptsWindows atomic.Bool
 	// streamCount is len(streams).
 	streamCount atomic.Int64
-	// prefillByteCount is the prompts of the streamed attempts on a worker that have no token yet.
+	// prefillByteCount is the uncached prompts of the streamed attempts on a worker that have no token yet.
 	prefillByteCount atomic.Int64
 	// prefillCount is the number of those attempts.
 	prefillCount atomic.Int64

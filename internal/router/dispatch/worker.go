@@ -14,12 +14,8 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/balance"
-	"github.com/gulmora/gulmora/internal/router/prefill"
+	"github.com/gulmora/gulmora/internal/router/prefixindex"
 )
-
-// maxPrefillPause is the longest time for which a prefill backlog keeps new requests from a worker.
-// The backlog of an engine that hangs never falls, and a bake must see that.
-const maxPrefillPause = 2 * time.Second
 
 // worker is the connection to one incarnation of a worker of this site.
 type worker struct {
@@ -28,6 +24,9 @@ type worker struct {
 	// foreignLoad is the streams of other routers, as of the latest frame. This
 	// router's own are counted exactly, so a burst cannot outrun the estimate.
 	foreignLoad atomic.Int64
+	promptLoad  lockedPromptLoad
+	// cachedBlocks is set when the pool adds the worker.
+	cachedBlocks *prefixindex.Table
 	// claim is the latest, which was sent at claimedAt. The goroutine of publishClaims owns both.
 	claim     slotClaim
 	claimedAt time.Time
@@ -97,22 +96,6 @@ func (w *worker) sampleLoad() {
 func (w *worker) getLoad() int { return int(w.streamCount.Load() + w.foreignLoad.Load()) }
 
 func (w *worker) getSlotCount() int { return w.status.slotCount }
-
-func (w *worker) getBacklog(estimate prefill.Estimate) time.Duration {
-	return estimate.GetDelay(int(w.prefillByteCount.Load()))
-}
-
-// countPrefillRoom returns the mean prompts that the worker can start before its backlog exceeds maxBacklog.
-func (w *worker) countPrefillRoom(maxBacklog time.Duration, estimate prefill.Estimate, now time.Time) int {
-	switch room := maxBacklog - w.getBacklog(estimate); {
-	case room >= 0:
-		return 1 + int(room/max(estimate.MeanDelay, time.Microsecond))
-	case now.Sub(w.assignedAt) > maxPrefillPause:
-		return 1
-	default:
-		return 0
-	}
-}
 
 func (w *worker) isAccepting() bool { return !w.isDrained && !w.status.GetShuttingDown() }
 

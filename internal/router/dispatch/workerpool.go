@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/router/balance"
 	"github.com/gulmora/gulmora/internal/router/prefill"
+	"github.com/gulmora/gulmora/internal/router/prefixindex"
 	"github.com/gulmora/gulmora/internal/router/spill"
 	"github.com/gulmora/gulmora/internal/router/waitqueue"
 )
@@ -39,18 +40,21 @@ type workerPool struct {
 	restarts          restartTracker
 	// receivedBytes is SiteReport.ReceivedBytes. It never decreases.
 	receivedBytes map[string]int64
+	prefixes      prefixindex.Index
 	// The buffers of chooseWorker.
+	matches        prefixindex.Matches
 	candidates     []*worker
 	candidateLoads []balance.Worker
 }
 
 func (p *workerPool) addWorker(added *worker) {
 	index, _ := slices.BinarySearchFunc(p.members, added, func(a, b *worker) int { return cmp.Compare(a.member.Name, b.member.Name) })
-	p.members = slices.Insert(p.members, index, added)
+	p.members, added.cachedBlocks = slices.Insert(p.members, index, added), p.prefixes.AddWorker()
 }
 
 func (p *workerPool) removeWorker(removed *worker) {
 	p.members = slices.DeleteFunc(p.members, func(listed *worker) bool { return listed == removed })
+	removed.cachedBlocks.Close()
 }
 
 func (p *workerPool) applyStatus(sender *worker, status workerStatus, now time.Time) {
@@ -115,58 +119,52 @@ func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker)
 
 func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligible func(*worker) bool) placement {
 	estimate := p.prefill.GetEstimate()
+	p.matches = p.prefixes.MatchPrompt(request.digest, request.blockHashes, p.matches)
 	p.candidates, p.candidateLoads = p.candidates[:0], p.candidateLoads[:0]
+	isBusy := false
 	for _, candidate := range p.members {
-		if isEligible(candidate) && request.acceptsUpstream(candidate.upstream) {
-			load := candidate.getOccupiedSlotCount(view)
-			if !candidate.hasCredit(request) {
-				load = max(load, candidate.getSlotCount())
-			}
-			p.candidates = append(p.candidates, candidate)
-			p.candidateLoads = append(p.candidateLoads, balance.Worker{
-				NameHash:  candidate.nameHash,
-				Load:      load,
-				SlotCount: candidate.getSlotCount(),
-				Weight:    candidate.health.GetWeight(request.now),
-				Backlog:   candidate.getBacklog(estimate),
-			})
+		if !isEligible(candidate) || !request.acceptsUpstream(candidate.upstream) {
+			continue
 		}
+		load := candidate.describeCandidate(request, p.matches, view, estimate)
+		if request.waitsForPrefill && load.Load < load.SlotCount && candidate.shouldPauseStarts(&load, estimate, request.now) {
+			load.Load, isBusy = load.SlotCount, true
+		}
+		p.candidates, p.candidateLoads = append(p.candidates, candidate), append(p.candidateLoads, load)
 	}
 	pools := balance.SplitPools(len(p.candidates), p.unmovable.getShare())
+	choice := balance.Request{PromptHash: request.promptHash, ReferenceDelay: estimate.GetDelay(balance.ReferencePrefillSize), IsUnmovable: request.isUnmovable}
 	if request.isMigration {
-		return p.chooseMigrationCandidate(pools, request.maxBacklog)
+		return p.chooseMigrationCandidate(pools, choice, request.maxBacklog)
 	}
-	policy := balance.Policy{AffinityLoadFactor: p.config.AffinityLoadFactor, Pools: pools}
-	choice, ok := policy.ChooseWorker(p.candidateLoads, balance.Request{
-		AffinityKey: request.affinityKey, PrefillDuration: estimate.GetDuration(request.byteCount), IsUnmovable: request.isUnmovable,
-	})
+	index, ok := pools.ChooseWorker(p.candidateLoads, choice)
 	if !ok {
-		return placement{}
+		return placement{isBusy: isBusy}
 	}
 	// Only a prompt that starts behind another shows how much they delay each other.
-	if request.waitsForPrefill && estimate.MeanDuration > 0 && !estimate.HasMeasuredDelay && !choice.HasAffinity && !request.isUnmovable {
-		choice.Index = p.chooseMeasuredCandidate(choice.Index)
-	}
-	chosen := p.candidates[choice.Index]
-	isMeasurement := !estimate.HasMeasuredDelay && chosen.prefillCount.Load() <= 1
-	if request.waitsForPrefill && !choice.HasAffinity && !isMeasurement && chosen.countPrefillRoom(balance.MaxStartBacklog, estimate, request.now) == 0 {
-		return placement{isBusy: true}
-	}
-	if choice.HasAffinity {
-		p.metrics.affinityMatches.Inc()
+	if request.waitsForPrefill && estimate.MeanDuration > 0 && !estimate.HasMeasuredDelay && p.candidateLoads[index].CachedSize == 0 && !request.isUnmovable {
+		index = p.chooseMeasuredCandidate(index)
 	}
 	p.unmovable.recordRequest(request)
-	return placement{upstream: chosen.upstream, onlyIfResumable: request.mayBeUnmovable && choice.Index >= pools.UnmovableEnd}
+	chosen, load := p.newPlacement(index), &p.candidateLoads[index]
+	chosen.isSaturated = estimate.GetDelay(load.GetUnjustifiedBacklog()) > saturatedBacklog || load.LacksKVMemory()
+	chosen.onlyIfResumable = request.mayBeUnmovable && index >= pools.UnmovableEnd
+	return chosen
 }
 
-// chooseMigrationCandidate packs only during a rollout, in which further drains follow.
+func (p *workerPool) newPlacement(candidateIndex int) placement {
+	chosen := p.candidates[candidateIndex]
+	load := chosen.getPromptLoad()
+	return placement{upstream: chosen.upstream, cachedSize: p.candidateLoads[candidateIndex].CachedSize, backlogCount: load.BacklogCount, backlogGrewAt: load.backlogGrewAt}
+}
+
 // chooseMeasuredCandidate returns the index of a candidate that has one prompt in prefill, or defaultIndex if few have any.
-// Without affinity a large site always uses an idle engine, and the planner takes every prefill for exclusive until its delay is measured.
+// A large site always uses an idle engine, and the planner takes every prefill for exclusive until its delay is measured.
 func (p *workerPool) chooseMeasuredCandidate(defaultIndex int) int {
 	index, busyCount := defaultIndex, 0
 	for candidateIndex, candidate := range p.candidates {
-		promptCount, load := candidate.prefillCount.Load(), p.candidateLoads[candidateIndex]
-		busyCount += int(min(promptCount, 1))
+		promptCount, load := candidate.getPromptLoad().BacklogCount, p.candidateLoads[candidateIndex]
+		busyCount += min(promptCount, 1)
 		if promptCount == 1 && load.Load < load.SlotCount && load.Weight >= p.candidateLoads[defaultIndex].Weight {
 			index = candidateIndex
 		}
@@ -177,25 +175,29 @@ func (p *workerPool) chooseMeasuredCandidate(defaultIndex int) int {
 	return index
 }
 
-func (p *workerPool) chooseMigrationCandidate(pools balance.Pools, maxBacklog time.Duration) placement {
+// chooseMigrationCandidate packs only during a rollout, in which further drains follow.
+func (p *workerPool) chooseMigrationCandidate(pools balance.Pools, request balance.Request, maxBacklog time.Duration) placement {
 	index, ok := pools.ChooseForPacking(p.candidateLoads, maxBacklog)
 	if ok && !p.areDrainsAssigned {
-		index, _ = balance.ChooseByLoad(p.candidateLoads)
+		index, _ = balance.ChooseByCost(p.candidateLoads, request)
 	}
 	if !ok {
 		return placement{}
 	}
-	return placement{upstream: p.candidates[index].upstream}
+	return p.newPlacement(index)
 }
 
 // countSpareSlots counts each worker's slots in view for the versions of listDigests, less reservedShare of all slots.
-func (p *workerPool) countSpareSlots(now time.Time, view slotView, reservedShare float64, listDigests func(workerStatus) []core.Digest) spill.SpareSlots {
-	spare, slotCounts := spill.SpareSlots{}, map[core.Digest]int{}
+func (p *workerPool) countSpareSlots(now time.Time, view slotView, reservedShare float64, countsTokens bool, listDigests func(workerStatus) []core.Digest) spill.SpareSlots {
+	spare, slotCounts, estimate := spill.SpareSlots{}, map[core.Digest]int{}, p.prefill.GetEstimate()
 	for _, listed := range p.members {
 		if !listed.isAccepting() {
 			continue
 		}
 		freeSlotCount := listed.countUsableSlots(view, waitqueue.RankNew)
+		if countsTokens {
+			freeSlotCount = min(freeSlotCount, max(listed.getSlotCount()-listed.countOccupiedSlots(view, estimate), 0))
+		}
 		if !listed.isHealthy(now) {
 			freeSlotCount = 0
 		}
@@ -219,13 +221,13 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 	}
 	offer := spill.Offer{
 		Migration: spill.SpareSlots{},
-		Start:     p.countSpareSlots(now, viewPreemptible, reservedShare, listReady),
-		Idle:      p.countSpareSlots(now, viewIdle, 0, listReady),
-		Resumption: p.countSpareSlots(now, viewPreemptible, 0, func(status workerStatus) []core.Digest {
+		Start:     p.countSpareSlots(now, viewPreemptible, reservedShare, true, listReady),
+		Idle:      p.countSpareSlots(now, viewIdle, 0, true, listReady),
+		Resumption: p.countSpareSlots(now, viewPreemptible, 0, false, func(status workerStatus) []core.Digest {
 			return slices.Concat(status.readyDigests, status.drainingDigests)
 		}),
 	}
-	for digest, slotCount := range p.countSpareSlots(now, viewFree, 1.0/headroomDivisor, listReady) {
+	for digest, slotCount := range p.countSpareSlots(now, viewFree, 1.0/headroomDivisor, false, listReady) {
 		offer.Idle[digest] = min(offer.Idle[digest], slotCount)
 	}
 	for digest := range offer.Start {
@@ -268,6 +270,8 @@ func (p *workerPool) completeReport(report *controlv1.SiteReport, now time.Time)
 		}
 		report.Workers = append(report.Workers, listed.status.GetReport())
 		report.ActiveStreams += int64(listed.getOccupiedSlotCount(viewPreemptible))
+		report.KvSlots += int64(listed.countKVSlots(viewPreemptible))
+		report.OccupiedSlots += int64(listed.countOccupiedSlots(viewPreemptible, estimate))
 		if listed.status.GetEngineStalled() {
 			report.StalledWorkers = append(report.StalledWorkers, string(listed.member.Name))
 		}

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// BytesPerToken converts between a body's size and its tokens where the engine has not reported them.
-	BytesPerToken = 4
 	// sampleDecay weights about the last 256 samples.
 	sampleDecay = 1 - 1.0/256
 	// backlogTimeConstant is the period over which GetMeanBacklog averages.
@@ -23,7 +21,7 @@ const (
 	minMeasuredPromptCount = 8
 	// minSizeDeviation is the standard deviation of the prompts' sizes, relative to their mean, below which they say little about the time for each byte.
 	minSizeDeviation = 0.1
-	// delayFactor makes up for other routers' prompts, which lengthen the latency without a backlog too.
+	// delayFactor makes up for unstreamed prompts and late reports, which lengthen the latency without a backlog too.
 	delayFactor = 3
 )
 
@@ -74,8 +72,8 @@ func (r ratio) getValue() float64 {
 type Meter struct {
 	mutex sync.Mutex
 	// These are the moments of the samples that started on an idle engine.
-	latency, promptSize, squaredSize, sizeLatencyProduct ratio
-	tokenInterval, cachedShare                           ratio
+	latency, promptSize, cachedSize, squaredSize, sizeLatencyProduct ratio
+	tokenInterval, cachedShare                                       ratio
 	// delayShare has the samples that started behind other prompts.
 	delayShare ratio
 	// waitSeconds is the sum of the times in prefill or in its queue, decayed until waitUpdatedAt.
@@ -84,7 +82,7 @@ type Meter struct {
 	startedAt     time.Time
 }
 
-// Backlog is this router's prompts without a first token that an engine has when another starts.
+// Backlog is the streamed prompts without a first token that an engine has when another starts.
 type Backlog struct {
 	PromptCount int
 	NewestAge   time.Duration
@@ -92,9 +90,10 @@ type Backlog struct {
 
 // Sample is the first token of a new stream.
 type Sample struct {
-	ByteCount int
-	Latency   time.Duration
-	Backlog   Backlog
+	// ByteCount is the part of the prompt that the engine had to prefill, and CachedByteCount the rest.
+	ByteCount, CachedByteCount int
+	Latency                    time.Duration
+	Backlog                    Backlog
 	// IsRouterSaturated means that Latency includes a wait for the router's processors.
 	IsRouterSaturated bool
 }
@@ -113,6 +112,7 @@ func (m *Meter) RecordFirstToken(now time.Time, sample Sample) {
 		size, seconds := float64(sample.ByteCount), sample.Latency.Seconds()
 		m.latency.addSample(seconds, 1)
 		m.promptSize.addSample(size, 1)
+		m.cachedSize.addSample(float64(sample.CachedByteCount), 1)
 		m.squaredSize.addSample(size*size, 1)
 		m.sizeLatencyProduct.addSample(size*seconds, 1)
 	default:
@@ -157,13 +157,13 @@ func (m *Meter) RecordUsage(promptTokenCount, cachedTokenCount uint32) {
 	m.cachedShare.addSample(float64(cachedTokenCount), float64(promptTokenCount))
 }
 
-// GetEstimate errs high, because samples include the wait behind other routers' prompts.
+// GetEstimate errs high, because samples include the wait behind prompts that their Backlog lacks.
 func (m *Meter) GetEstimate() Estimate {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	cachedShare := m.cachedShare.getValue()
-	promptSeconds := m.getPromptSecondsLocked()
-	meanSeconds := promptSeconds / (1 - min(cachedShare, maxCachedShare))
+	promptSeconds, uncachedSize := m.getPromptSecondsLocked(), m.promptSize.getValue()
+	wholeSize := max(uncachedSize+m.cachedSize.getValue(), 1)
+	meanSeconds := promptSeconds / max(uncachedSize/wholeSize, 1-maxCachedShare)
 	delayShare, hasMeasuredDelay := 1.0, m.delayShare.denominator > minMeasuredPromptCount*promptSeconds
 	if hasMeasuredDelay {
 		delayShare = min(max(delayFactor*m.delayShare.getValue(), 0), 1)
@@ -173,9 +173,9 @@ func (m *Meter) GetEstimate() Estimate {
 		MeanDuration:     time.Duration(meanSeconds * float64(time.Second)),
 		MeanDelay:        time.Duration(delayShare * meanSeconds * float64(time.Second)),
 		HasMeasuredDelay: hasMeasuredDelay,
-		CachedShare:      cachedShare,
+		CachedShare:      m.cachedShare.getValue(),
 		DelayShare:       delayShare,
-		secondsPerByte:   meanSeconds / max(m.promptSize.getValue(), 1),
+		secondsPerByte:   meanSeconds / wholeSize,
 	}
 }
 

@@ -17,8 +17,9 @@ func recordTraffic(meter *Meter, duration time.Duration, cachedShare float64) ti
 		byteCount := 1000 + index%3*1000
 		meter.RecordDecoding(10, 10*tokenInterval)
 		meter.RecordUsage(uint32(byteCount), uint32(cachedShare*float64(byteCount)))
-		latency := tokenInterval + time.Duration(float64(byteCount)*(1-cachedShare))*100*time.Microsecond
-		meter.RecordFirstToken(startTime.Add(time.Duration(index)*100*time.Millisecond), Sample{ByteCount: byteCount, Latency: latency})
+		cachedCount := int(cachedShare * float64(byteCount))
+		latency := tokenInterval + time.Duration(byteCount-cachedCount)*100*time.Microsecond
+		meter.RecordFirstToken(startTime.Add(time.Duration(index)*100*time.Millisecond), Sample{ByteCount: byteCount - cachedCount, CachedByteCount: cachedCount, Latency: latency})
 	}
 	return startTime.Add(duration)
 }

@@ -35,6 +35,9 @@ type Worker struct {
 	// PromptTokenCount is the answer to a request for the count of a canceled prompt.
 	PromptTokenCount atomic.Uint32
 
+	// ClaimHandler, unless it is nil, gets the link of each claim.
+	ClaimHandler atomic.Pointer[func(*streamlink.Session)]
+
 	handleStream func(*Stream)
 
 	mutex    sync.Mutex
@@ -104,6 +107,11 @@ func (w *Worker) PublishPace(interval time.Duration) {
 
 func (w *Worker) serveRouter(ctx context.Context, conn *transport.Conn) {
 	session := streamlink.NewSession(freezableConn{conn, &w.IsFrozen, &w.DiscardsInput})
+	session.SetClaimHandler(func(*workerv1.SlotClaim) {
+		if handleClaim := w.ClaimHandler.Load(); handleClaim != nil {
+			(*handleClaim)(session)
+		}
+	})
 	w.UpdateStatus(func(*workerv1.Status) { w.sessions[session] = struct{}{} })
 	_ = session.Run(ctx, &sessionHandler{worker: w, session: session, streams: map[streamlink.StreamID]*Stream{}})
 	w.mutex.Lock()
@@ -175,6 +183,9 @@ type Stream struct {
 	hasTemplate bool
 	unsentText  string
 }
+
+// GetSession returns the stream's link.
+func (s *Stream) GetSession() *streamlink.Session { return s.session }
 
 // WriteOutput adds output to the next frame of the stream's link.
 func (s *Stream) WriteOutput(output openaiwire.Output) { s.session.SendOutput(s.id, output) }
