@@ -155,8 +155,9 @@ func (d *engineDriver) withdrawEngine(effect lifecycle.Effect) (isWithdrawn bool
 		return false
 	}
 	d.logger.Info("version drained", "digest", effect.Version)
-	d.endOffer(d.handles[effect.Engine])
-	d.machine.HandleWithdrawal(time.Now(), effect.Engine)
+	handle := d.handles[effect.Engine]
+	d.endOffer(handle)
+	d.machine.HandleWithdrawal(time.Now(), effect.Engine, handle.isStalled.Load())
 	return true
 }
 

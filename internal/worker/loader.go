@@ -83,10 +83,11 @@ func (l *loader) startEngine(ctx context.Context, process *engineProcess, weight
 	l.metrics.loads.WithLabelValues("start").Inc()
 	l.logger.Info("engine started", "digest", digest, "seconds", duration.Seconds())
 	if process.inspection.NoSwapReason != "" || l.history.getRecord(process.inspection).crashReason != "" {
-		if err := l.fingerprintForWakes(ctx, process, weights); err != nil {
-			return lifecycle.Result{Err: err}
+		if l.fingerprintForWakes(ctx, process, weights) || ctx.Err() != nil {
+			return result
 		}
-		return result
+		process.close()
+		return l.startEngine(ctx, process, weights)
 	}
 	process.scope, result.Fingerprint, err = l.describeProcess(ctx, instance.(engine.Swappable), process.inspection)
 	if result.Scope = process.scope; err == nil || ctx.Err() != nil {
@@ -94,7 +95,7 @@ func (l *loader) startEngine(ctx context.Context, process *engineProcess, weight
 		return result
 	}
 	l.logger.Warn("a call for swaps has failed", "digest", digest, "error", err)
-	if l.probeStart(ctx, instance, weights) == nil && l.fingerprintForWakes(ctx, process, weights) == nil || ctx.Err() != nil {
+	if l.probeStart(ctx, instance, weights) == nil && l.fingerprintForWakes(ctx, process, weights) || ctx.Err() != nil {
 		return result
 	}
 	l.logger.Error("the engine has failed during a call for swaps, so it restarts without them", "digest", digest)

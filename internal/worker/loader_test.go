@@ -143,6 +143,10 @@ func (i *fragileInstance) TakeFingerprint(context.Context) (*controlv1.Fingerpri
 	return nil, errors.New("EngineDeadError")
 }
 
+func (i *fragileInstance) DetachSleeper() engine.Sleeper {
+	return i.Swappable.(engine.Sleepable).DetachSleeper()
+}
+
 func (i *fragileInstance) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
 	if i.hasCrashed {
 		sink.End(engine.NewFailure("the engine is dead"))
@@ -151,9 +155,10 @@ func (i *fragileInstance) StartStream(ctx context.Context, request *workerv1.Req
 	i.Swappable.StartStream(ctx, request, sink)
 }
 
-func TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps(t *testing.T) {
+func TestEngineThatItsFingerprintCrashesRestartsWithoutSwapsOrSleeps(t *testing.T) {
 	config := newFakeEngineConfig()
 	config.Engine.Fake.SwapDelay = new(swapDelay)
+	config.Engine.Fake.SleepDelay, config.Engine.Fake.WakeDelay = new(sleepDelay), new(wakeDelay)
 	desired := &desiredState{}
 	starter := &loader{
 		config: config, engine: fragileEngine{fake.New(config.Engine.Fake, nil)}, desired: desired, history: &loadHistory{},
@@ -166,6 +171,8 @@ func TestEngineThatItsFingerprintCrashesRestartsWithoutSwaps(t *testing.T) {
 	require.Nil(t, result.Scope)
 	require.NoError(t, engine.Probe(t.Context(), process.instance, "Hi"))
 	require.Contains(t, starter.history.getNoSwapReason(process.inspection), "EngineDeadError")
+	require.Contains(t, starter.history.getNoSleepReason(process.inspection), "EngineDeadError")
+	require.False(t, process.canSleep())
 }
 
 func TestUntriedSiteChecksThePreviousVersionOnlyOnAWorkerWithoutAnAcceptedVersion(t *testing.T) {

@@ -59,7 +59,7 @@ func (h *loadHistory) getStartDuration() time.Duration {
 func (h *loadHistory) recordSleep(duration time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.sleepDuration = max(duration, time.Millisecond)
+	h.sleepDuration = duration
 }
 
 func (h *loadHistory) recordWake(duration time.Duration) {

@@ -207,3 +207,12 @@ func TestEngineThatCanSwapSleepsOnlyForAnotherProfile(t *testing.T) {
 		require.True(t, f.isSwapped(v2))
 	})
 }
+
+func TestHungWakeIsReplacedByAStart(t *testing.T) {
+	runWithFixture(t, func(config *Config) { enableSleep(config); config.Engine.Fake.WakeDelay = new(time.Hour) }, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		f.activateVersion(f.pushVersion("v2"))
+		f.requireActivationTime(v1, sleepDelay+minCopyTimeout+loadDelay)
+		require.Contains(t, f.status.Load().GetReport().GetNextLoad().GetSleepProblem(), "wake: context deadline exceeded")
+	})
+}

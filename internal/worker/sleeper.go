@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,33 +15,48 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
+// Clients wait for a sleep or a wake, so one that takes copyTimeoutFactor times the process's first sleep, and minCopyTimeout, has hung.
+const (
+	copyTimeoutFactor = 4
+	minCopyTimeout    = 30 * time.Second
+)
+
+// getCopyTimeout returns the limit on a copy of the weights of process to or from host memory.
+func (l *loader) getCopyTimeout(process *engineProcess) time.Duration {
+	if process.firstSleepDuration == 0 {
+		return l.config.Engine.SwapTimeout
+	}
+	return min(max(copyTimeoutFactor*process.firstSleepDuration, minCopyTimeout), l.config.Engine.SwapTimeout)
+}
+
 // canSleep requires a fingerprint, without which a wake could not be checked.
 func (p *engineProcess) canSleep() bool {
 	_, isSleepable := p.instance.(engine.Sleepable)
 	return isSleepable && p.inspection.NoSleepReason == "" && p.fingerprint != nil
 }
 
-// fingerprintForWakes takes the fingerprint of a started engine that can sleep but not swap. It fails only if that has broken the engine.
-func (l *loader) fingerprintForWakes(ctx context.Context, process *engineProcess, weights *store.Version) error {
+// fingerprintForWakes takes the fingerprint of a started engine that can sleep but not swap. If that
+// breaks the engine, the next one is not asked.
+func (l *loader) fingerprintForWakes(ctx context.Context, process *engineProcess, weights *store.Version) (isUsable bool) {
 	instance, isSleepable := process.instance.(engine.Sleepable)
 	if !isSleepable || l.history.getNoSleepReason(process.inspection) != "" {
-		return nil
+		return true
 	}
 	fingerprint, err := l.takeFingerprint(ctx, instance)
 	if err == nil {
 		process.fingerprint = fingerprint
-		return nil
+		return true
 	}
 	if ctx.Err() == nil {
 		l.logger.Warn("the engine cannot sleep", "error", err)
 		l.history.updateRecord(process.inspection, func(record *engineRecord) { record.noSleepReason = controlapi.EncodeError(err) })
 	}
-	return l.probeStart(ctx, instance, weights)
+	return l.probeStart(ctx, instance, weights) == nil
 }
 
 // sleepEngine ends the instance of process and its probes, and checks that the sleep has freed the device's memory.
 func (l *loader) sleepEngine(ctx context.Context, process *engineProcess) error {
-	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
+	ctx, cancel := context.WithTimeout(ctx, l.getCopyTimeout(process))
 	defer cancel()
 	startTime := time.Now()
 	sleeper := process.instance.(engine.Sleepable).DetachSleeper()
@@ -53,17 +69,19 @@ func (l *loader) sleepEngine(ctx context.Context, process *engineProcess) error 
 	if err != nil {
 		return fmt.Errorf("sleep: %w", err)
 	}
-	l.history.recordSleep(time.Since(startTime))
-	l.logger.Info("engine asleep", "seconds", time.Since(startTime).Seconds())
+	duration := max(time.Since(startTime), time.Millisecond)
+	process.firstSleepDuration = cmp.Or(process.firstSleepDuration, duration)
+	l.history.recordSleep(duration)
+	l.logger.Info("engine asleep", "seconds", duration.Seconds())
 	return nil
 }
 
 // wakeEngine checks that process computes what it did after its latest start or swap.
 func (l *loader) wakeEngine(ctx context.Context, process *engineProcess) error {
-	ctx, cancel := context.WithTimeout(ctx, l.config.Engine.SwapTimeout)
+	copyCtx, cancel := context.WithTimeout(ctx, l.getCopyTimeout(process))
 	defer cancel()
 	startTime := time.Now()
-	instance, err := process.sleeper.Wake(ctx)
+	instance, err := process.sleeper.Wake(copyCtx)
 	if err == nil {
 		process.instance, process.sleeper = instance, nil
 		err = l.checkWake(ctx, instance, process.fingerprint)

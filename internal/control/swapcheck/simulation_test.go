@@ -294,7 +294,7 @@ func (s *simulation) performEffect(worker *simulatedWorker, effect lifecycle.Eff
 			require.True(s.t, s.independentResults[[2]string{version, result}], "%s serves the %s swap to %s without an independent load", worker.name, result, version)
 		}
 	case lifecycle.ActionWithdraw:
-		worker.machine.HandleWithdrawal(now, effect.Engine)
+		worker.machine.HandleWithdrawal(now, effect.Engine, false)
 	case lifecycle.ActionStop:
 		delete(worker.operations, effect.Engine)
 		worker.machine.HandleExit(effect.Engine)

@@ -17,7 +17,9 @@ function describeSpeed({ inter_token_seconds: seconds, relative_speed: relativeS
 // Returns a node's own state if that is abnormal, and otherwise a worker's state of version.
 function describeNextLoad(forecast) {
   if (!forecast) return "";
-  return forecast.swaps ? "will swap weights" : `will start an engine (${forecast.restart_reason})`;
+  if (forecast.wakes) return "will wake a sleeping engine";
+  const load = forecast.swaps ? "will swap weights" : `will start an engine (${forecast.restart_reason})`;
+  return forecast.sleep_problem ? `${load}; cannot keep an engine asleep (${forecast.sleep_problem})` : load;
 }
 
 function describeNode(node, version) {

@@ -55,7 +55,7 @@ type Engine struct {
 	HasHostCopy bool
 	// hasFreedDevice lasts from the end of a sleep until the beginning of a wake, or the exit.
 	hasFreedDevice bool
-	// isValidated means that the latest start or swap has passed its checks. wasOffered means that it has served.
+	// isValidated means that the latest start or swap has passed its checks, and that no stall ended its service. wasOffered means that it has served.
 	isValidated, wasOffered bool
 	// profile is that of the version for which the engine was started. For a serving engine it is zero until that version is prepared.
 	profile core.Digest

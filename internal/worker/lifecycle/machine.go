@@ -114,9 +114,11 @@ func (m *Machine) HandleCrash(now time.Time, id EngineID, cause error) {
 	}
 }
 
-// HandleWithdrawal reports that an ActionWithdraw of the latest Reconcile has succeeded.
-func (m *Machine) HandleWithdrawal(now time.Time, id EngineID) {
-	m.getEngine(id).setState(now, StateIdle)
+// HandleWithdrawal reports that an ActionWithdraw of the latest Reconcile has succeeded. An engine that isStalled does not sleep, because it may never answer.
+func (m *Machine) HandleWithdrawal(now time.Time, id EngineID, isStalled bool) {
+	engine := m.getEngine(id)
+	engine.isValidated = !isStalled
+	engine.setState(now, StateIdle)
 }
 
 // HandleExit reports that the stopped engine with id has freed its memory.

@@ -199,8 +199,9 @@ func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
 	case ActionWithdraw:
 		require.True(s, subject.isOffered)
 		if !subject.hasStreams {
-			subject.isOffered = false
-			s.machine.HandleWithdrawal(s.now, effect.Engine)
+			isStalled := s.draw(s.faultRate)
+			subject.isOffered, subject.isValidated = false, !isStalled
+			s.machine.HandleWithdrawal(s.now, effect.Engine, isStalled)
 			return true
 		}
 	default:
