@@ -40,6 +40,8 @@ func (a assessment) describeRollout() *controlv1.Rollout {
 	case a.state.IsRolloutHeld():
 		a.explainHold(rollout)
 		return rollout
+	case !a.hasSealQuorum(a.now):
+		blockers = append([]blocker{a.newQuorumBlocker(a.now)}, a.listGateBlockers()...)
 	case a.progress.retries.probeWorker != "":
 		blockers = []blocker{a.newRetryBlocker()}
 	case !a.gate.Passes():
@@ -92,6 +94,9 @@ func (a assessment) listGateBlockers() []blocker {
 		if !site.Passes() {
 			blockers = append(blockers, a.newSiteBlocker(site))
 		}
+	}
+	if len(a.gate.ExtendedSites) > 0 && a.gate.CoversFleet() && a.hasSealQuorum(a.now) {
+		blockers = append(blockers, a.newExtensionBlocker())
 	}
 	return blockers
 }

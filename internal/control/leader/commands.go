@@ -34,6 +34,10 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 		reply(nil, RejectionError{err})
 		return
 	}
+	if err := c.leader.checkWitnessRemoval(command); err != nil {
+		reply(nil, err)
+		return
+	}
 	c.leader.queuedCommands = append(c.leader.queuedCommands, proposal{
 		entry:    &controlv1.Entry{Action: c.newAction(request.GetActor()), Operation: &controlv1.Entry_Command{Command: command}},
 		onFailed: func(err error) { reply(nil, err) },
@@ -42,7 +46,13 @@ func (c *Coordinator) Execute(request *controlv1.ExecuteRequest, reply func(*con
 				reply(nil, RejectionError{outcome.rejection})
 				return
 			}
-			reply(&controlv1.ExecuteResponse{Rollout: proto.CloneOf(outcome.rollout)}, nil)
+			response := &controlv1.ExecuteResponse{Rollout: proto.CloneOf(outcome.rollout)}
+			c.leader.replyOnceSealed(command, func(err error) {
+				if err != nil {
+					response = nil
+				}
+				reply(response, err)
+			})
 		},
 	})
 }

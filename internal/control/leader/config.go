@@ -19,6 +19,8 @@ const (
 type Config struct {
 	// LeaseTTL is how long a router serves after it last reached the leader.
 	LeaseTTL time.Duration `yaml:"lease_ttl"`
+	// ExtensionLimit is how long witnesses extend leases after they last reached the leader. 0 disables witnesses.
+	ExtensionLimit time.Duration `yaml:"extension_limit"`
 	// MaxClockRateError bounds the relative error of any node's clock rate. Safety depends on it.
 	MaxClockRateError float64 `yaml:"max_clock_rate_error"`
 	// EarlyRelease ends a cutover before its fence if every holder is responsive.
@@ -44,6 +46,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		LeaseTTL:              10 * time.Second,
+		ExtensionLimit:        6 * time.Hour,
 		MaxClockRateError:     0.001,
 		EarlyRelease:          true,
 		EarlyReleaseTimeout:   time.Second,
@@ -60,6 +63,8 @@ func (c Config) Validate() error {
 	switch {
 	case c.LeaseTTL < minLeaseTTL || c.LeaseTTL > maxLeaseTTL:
 		return fmt.Errorf("lease_ttl %v must be between %v and %v", c.LeaseTTL, minLeaseTTL, maxLeaseTTL)
+	case c.ExtensionLimit < 0:
+		return fmt.Errorf("extension_limit %v must not be negative", c.ExtensionLimit)
 	case !(c.MaxClockRateError > 0 && c.MaxClockRateError <= maxClockRateLimit):
 		return fmt.Errorf("max_clock_rate_error %v must be above 0 and at most %v", c.MaxClockRateError, maxClockRateLimit)
 	case !(c.CapacitySlack >= 0 && c.CapacitySlack <= maxCapacitySlack):

@@ -66,11 +66,18 @@ type Coordinator struct {
 	longGrantExpiry clock.Instant
 	// fenceAppendedAt is for the latest commit or the start of recovery.
 	fenceAppendedAt clock.Instant
+	// restrictionAppendedAt is for the latest command that can state that a router is stopped.
+	restrictionAppendedAt clock.Instant
+	// earlierVoterExpiry is when the grants of a holder that name other voters than its latest have expired.
+	earlierVoterExpiry map[holderKey]clock.Instant
 	// rolloutAppendedAt is for the entry that made a rollout the incoming one, or for the latest command that changed it.
 	rolloutAppendedAt clock.Instant
 	// activationAppendedAt is for the latest end of a wave or of a recovery, from which a bake counts.
 	activationAppendedAt clock.Instant
 	loggedBakeTime       loggedBakeTime
+
+	// waveBarrierIndex is the index of the latest commit, or a later barrier.
+	waveBarrierIndex uint64
 
 	// upload is kept only by the leader.
 	upload uploadRenewal
@@ -88,14 +95,15 @@ func getHolderKey(holder *controlv1.Holder) holderKey {
 // New returns a follower with an empty state.
 func New(options Options) *Coordinator {
 	return &Coordinator{
-		options:         options,
-		config:          options.Config,
-		state:           state.NewState(),
-		binaries:        map[core.NodeName]binaryReport{options.Name: {Binary: core.GetBinary()}},
-		controls:        controlapi.MemberCache{Roles: []core.Role{core.RoleControl}},
-		grantAppendedAt: map[holderKey]clock.Instant{},
-		siteStates:      map[siteStateKey]*controlv1.DesiredState{},
-		servedGroups:    map[string]servedGroup{},
+		options:            options,
+		config:             options.Config,
+		state:              state.NewState(),
+		binaries:           map[core.NodeName]binaryReport{options.Name: {Binary: core.GetBinary()}},
+		controls:           controlapi.MemberCache{Roles: []core.Role{core.RoleControl}},
+		grantAppendedAt:    map[holderKey]clock.Instant{},
+		earlierVoterExpiry: map[holderKey]clock.Instant{},
+		siteStates:         map[siteStateKey]*controlv1.DesiredState{},
+		servedGroups:       map[string]servedGroup{},
 	}
 }
 
@@ -163,10 +171,16 @@ func (c *Coordinator) recordAppendTime(committed consensus.Entry, entry *control
 			}
 		}
 		c.forgetSurrenderedGrants(operation.RenewLeases)
+		c.recordVoterChanges(committed, false)
+	case *controlv1.Entry_Command:
+		if isRestriction(operation.Command) {
+			c.restrictionAppendedAt = committed.AppendedAt
+		}
 	case *controlv1.Entry_ExpireLease:
 		delete(c.grantAppendedAt, holderKey{operation.ExpireLease.GetRouter(), operation.ExpireLease.GetIncarnation()})
 	case *controlv1.Entry_Commit:
 		c.fenceAppendedAt = committed.AppendedAt
+		c.waveBarrierIndex = committed.Index
 	case *controlv1.Entry_Activate:
 		c.activationAppendedAt = committed.AppendedAt
 	case *controlv1.Entry_FinishRecovery:
@@ -213,6 +227,8 @@ func (c *Coordinator) RestoreSnapshot(snapshot consensus.Entry) error {
 		c.grantAppendedAt[getHolderKey(holder)] = snapshot.AppendedAt
 	}
 	c.recordGrantTTL(snapshot.AppendedAt, restored.GetLongestTTL())
+	c.recordVoterChanges(snapshot, true)
+	c.waveBarrierIndex, c.restrictionAppendedAt = restored.GetFencing().GetBarrierIndex(), snapshot.AppendedAt
 	c.fenceAppendedAt, c.rolloutAppendedAt, c.activationAppendedAt = snapshot.AppendedAt, snapshot.AppendedAt, snapshot.AppendedAt
 	c.options.OnChange()
 	return nil

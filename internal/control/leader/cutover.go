@@ -54,7 +54,7 @@ func (s step) proposeCommit(a assessment, deferred core.CohortSet) {
 	}
 	s.options.Logger.Info("commit proposed", "epoch", commit.GetEpoch(), "version", a.rollout.GetVersion(), "wave_index", commit.GetWaveIndex(),
 		"deferred_cohort_count", deferred.Len(), "unresponsive_routers", s.listRouters(s.isUnresponsive))
-	if s.state.GetDesiredState().GetEpoch() != 0 {
+	if s.state.GetDesiredState().GetEpoch() != 0 && !s.isPromiseExpected(s.now) {
 		s.proposeEarlyActivation(&controlv1.BeginEarlyActivation{Epoch: commit.GetEpoch(), WaveIndex: commit.GetWaveIndex()})
 	}
 }
@@ -66,12 +66,14 @@ func (s step) advanceCutover() {
 	}
 	fenceTime, _ := s.getFence()
 	attempt, isAttemptAllowed := s.state.GetNextReleaseAttempt()
+	// A router with an extension is no holder, so neither the fence nor the releases cover it.
+	hasSealEnded := s.hasSealEnded(s.waveBarrierIndex, s.now)
 	switch {
-	case s.now >= fenceTime || desired.GetPreviousEpoch() == 0:
+	case s.now >= fenceTime && hasSealEnded || desired.GetPreviousEpoch() == 0:
 		s.proposeActivation(false)
 	case desired.GetPhase() == controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING:
-		s.advanceEarlyActivation(desired.GetEpoch())
-	case isAttemptAllowed && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout && (attempt == 0 || s.canRetryEarlyActivation()):
+		s.advanceEarlyActivation(desired.GetEpoch(), hasSealEnded)
+	case isAttemptAllowed && hasSealEnded && fenceTime.Sub(s.now) > 2*s.config.EarlyReleaseTimeout && (attempt == 0 || s.canRetryEarlyActivation()):
 		s.proposeEarlyActivation(&controlv1.BeginEarlyActivation{Epoch: desired.GetEpoch(), WaveIndex: desired.GetWaveIndex(), Attempt: attempt})
 	}
 }
@@ -129,7 +131,7 @@ func (l *leader) isUnresponsiveAt(holder *controlv1.Holder, now clock.Instant) b
 	return state.IsLive(holder) && (view == nil || now.Sub(view.receivedAt) > responsivenessTimeout)
 }
 
-func (s step) advanceEarlyActivation(epoch uint64) {
+func (s step) advanceEarlyActivation(epoch uint64, hasSealEnded bool) {
 	if isPending(s.leader, (*controlv1.Entry).GetCancelEarlyActivation) {
 		return
 	}
@@ -137,10 +139,10 @@ func (s step) advanceEarlyActivation(epoch uint64) {
 		return holder.GetMustRelease() && !s.state.IsPreviousEpochReleased(s.getLatestRenewal(holder))
 	})
 	switch {
-	case len(awaitedRouters) == 0:
+	case len(awaitedRouters) == 0 && hasSealEnded:
 		s.proposeActivation(true)
 	case s.now >= s.releaseDeadline:
-		s.options.Logger.Warn("early release canceled", "epoch", epoch, "awaited_routers", awaitedRouters)
+		s.options.Logger.Warn("early release canceled", "epoch", epoch, "awaited_routers", awaitedRouters, "has_seal_ended", hasSealEnded)
 		s.propose(proposal{entry: s.newCancellation()})
 	}
 }

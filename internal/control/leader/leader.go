@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
 const (
@@ -52,6 +54,7 @@ type leader struct {
 	// It is zero for an attempt of an earlier leader, which is canceled at once.
 	releaseDeadline   clock.Instant
 	isReleaseExtended bool
+	sealing           sealTracker
 	progress          *rolloutProgress
 	// bakeReview is nil unless a rollout is baking.
 	bakeReview *bakeReview
@@ -86,7 +89,7 @@ type outcome struct {
 
 type proposalTime struct {
 	index      uint64
-	proposedAt clock.Instant
+	proposedAt clock.Reading
 }
 
 // step is one call of Advance.
@@ -107,6 +110,7 @@ func newLeader(coordinator *Coordinator) *leader {
 		siteWorkers:           map[string]siteWorkerList{},
 		persistedLimitIndexes: map[string]uint64{},
 		records:               newRecordCollection(),
+		sealing:               sealTracker{stoppedAt: map[string]clock.Instant{}},
 	}
 }
 
@@ -130,6 +134,7 @@ func (l *leader) advance(log consensus.Log) {
 	if isScanDue {
 		s.proposeExpiries()
 	}
+	s.advanceFencing(isScanDue)
 	s.advanceCutover()
 	if isScanDue {
 		s.advanceBake()
@@ -149,6 +154,7 @@ func (s step) appendToLog(proposal proposal) bool {
 	if proposal.entry.Action == nil {
 		proposal.entry.Action = s.newAction(string(s.options.Name))
 	}
+	proposedAt := clock.Reading{Boot: s.now, Wall: s.options.Clock.Now().Wall}
 	data, err := s.encodeEntry(proposal.entry)
 	if err == nil {
 		proposal.position, err = s.log.Propose(data)
@@ -158,7 +164,7 @@ func (s step) appendToLog(proposal proposal) bool {
 		return false
 	}
 	s.pending = append(s.pending, proposal)
-	s.recentProposals = append(s.listFreshProposals(s.now), proposalTime{proposal.position.Index, s.now})
+	s.recentProposals = append(s.listProposalsSince(s.now.Add(-witness.MaxExtension)), proposalTime{proposal.position.Index, proposedAt})
 	return true
 }
 
@@ -190,7 +196,7 @@ func (c *Coordinator) checkAcceptsRequests() error {
 	switch l := c.leader; {
 	case l == nil:
 		return consensus.ErrNotLeader
-	case len(l.queuedRenewals)+len(l.queuedCommands)+len(l.pending) >= maxPendingCount:
+	case len(l.queuedRenewals)+len(l.queuedCommands)+len(l.pending)+len(l.sealing.commands) >= maxPendingCount:
 		return ErrOverloaded
 	default:
 		return nil
@@ -202,20 +208,32 @@ func (l *leader) failRequests() {
 		proposal.fail(consensus.ErrNotLeader)
 	}
 	failRenewals(l.queuedRenewals, consensus.ErrNotLeader)
+	for _, command := range l.sealing.commands {
+		command.reply(consensus.ErrNotLeader)
+	}
 }
 
-func (l *leader) listFreshProposals(now clock.Instant) []proposalTime {
-	fresh := l.recentProposals
-	for len(fresh) > 0 && now.Sub(fresh[0].proposedAt) > reportLifetime {
-		fresh = fresh[1:]
+func (l *leader) listProposalsSince(start clock.Instant) []proposalTime {
+	index, _ := slices.BinarySearchFunc(l.recentProposals, start, func(proposed proposalTime, start clock.Instant) int {
+		return cmp.Compare(proposed.proposedAt.Boot, start)
+	})
+	return l.recentProposals[index:]
+}
+
+// findProposalTime returns a time before which no node can have seen the entry at logIndex, unless that is older than every recent proposal.
+func (l *leader) findProposalTime(logIndex uint64) (proposedAt clock.Reading, isKnown bool) {
+	for _, proposed := range slices.Backward(l.recentProposals) {
+		if proposed.index <= logIndex {
+			return proposed.proposedAt, true
+		}
 	}
-	return fresh
+	return clock.Reading{}, false
 }
 
 // getOldestFreshIndex returns the lowest index that no router can have seen
 // more than reportLifetime ago. Only the proposer of an entry knows that.
 func (l *leader) getOldestFreshIndex(now clock.Instant) uint64 {
-	if fresh := l.listFreshProposals(now); len(fresh) > 0 {
+	if fresh := l.listProposalsSince(now.Add(-reportLifetime)); len(fresh) > 0 {
 		return fresh[0].index
 	}
 	return math.MaxUint64

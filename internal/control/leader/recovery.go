@@ -52,6 +52,7 @@ type recordCollection struct {
 	// runningRouters has the routers that answered the latest request for their revocations, and have sent no record.
 	runningRouters map[core.NodeName]core.Member
 	groups         recordGroups
+	seal           recoverySeal
 }
 
 func newRecordCollection() recordCollection {
@@ -166,7 +167,8 @@ func (s step) advanceRecovery() {
 	isIdle := !isPending(s.leader, (*controlv1.Entry).GetCommand) && !isPending(s.leader, (*controlv1.Entry).GetFinishRecovery)
 	logged := s.state.GetRecovery().GetEpochRecord()
 	merged := state.MergeEpochRecords(logged, s.records.merged)
-	canFinish := isIdle && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == ""
+	hasSealEnded := s.describeUnsealedRouters() == "" && s.getExtensionWait(s.now) <= 0
+	canFinish := isIdle && hasSealEnded && s.getLeaseWait(s.now) <= 0 && s.getCollectionWait(s.now) <= 0 && s.describeUnreportedNodes() == ""
 	if canFinish {
 		merged.HighestEpoch = max(merged.GetHighestEpoch(), s.getLostEpochBound())
 	}
@@ -385,7 +387,7 @@ func (l *leader) listRunningRouters() (names []string) {
 
 // describeUnreportedNodes returns "" once recovery has every record that it needs.
 func (l *leader) describeUnreportedNodes() string {
-	const format = "waiting for the highest epoch and the revocations of %s %s: start them, or run `gulmora node %s NAME` or `gulmora site drain SITE` for those that are lost"
+	const format = "waiting for the highest epoch and the revocations of %s %s: start them, or run `gulmora node %s NAME` or `gulmora site drain SITE` for those that are lost and stay stopped"
 	if routers := slices.DeleteFunc(l.state.ListUnreportedRouters(), l.records.groups.isDeferred); len(routers) > 0 {
 		return fmt.Sprintf(format, "routers", joinFirst(routers, ", "), "drain")
 	}
@@ -429,11 +431,12 @@ func (l *leader) describeRecovery(now clock.Instant) string {
 	if err := l.checkRecoverySource(); err != nil {
 		return err.Error()
 	}
-	if description := l.describeUnreportedNodes(); description != "" {
+	if description := cmp.Or(l.describeUnreportedNodes(), l.describeUnsealedRouters()); description != "" {
 		return description
 	}
-	if wait := l.getCollectionWait(now); wait > max(l.getLeaseWait(now), 0) {
+	leaseWait := max(l.getLeaseWait(now), l.getExtensionWait(now), 0)
+	if wait := l.getCollectionWait(now); wait > leaseWait {
 		return fmt.Sprintf("waiting %v for the highest epoch of drained and unregistered nodes", wait.Round(time.Second))
 	}
-	return fmt.Sprintf("waiting %v for earlier leases to expire", max(l.getLeaseWait(now), 0).Round(time.Second))
+	return fmt.Sprintf("waiting %v for earlier leases to expire", leaseWait.Round(time.Second))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
+	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
 const (
@@ -56,6 +57,7 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	c.leader.updateRouterView(queued)
 	if isFleetRecord := c.leader.collectSiteRecords(request); isFleetRecord && c.leader.checkPosition(request) == nil {
 		c.restoreAccess(request)
+		c.leader.queueBlocks(request, queued.receivedAt.Boot)
 	}
 }
 
@@ -74,10 +76,12 @@ func (s step) proposeRenewals() {
 		entry:    &controlv1.Entry{Operation: &controlv1.Entry_RenewLeases{RenewLeases: batch}},
 		onFailed: func(err error) { failRenewals(renewals, err) },
 		onApplied: func(outcome outcome) {
-			longestRoundTrip := durationpb.New(s.getLongestRoundTrip(s.readClock()))
+			now := s.readClock()
+			longestRoundTrip, blockRequests := durationpb.New(s.getLongestRoundTrip(now)), s.listBlockRequests(now)
 			for _, renewal := range renewals {
 				response := s.newRenewResponse(renewal, outcome.index, ttl)
 				response.LongestRoundTrip = longestRoundTrip
+				response.BlockRequests = blockRequests[controlapi.FindMember(s.getRegistry(), renewal.request.GetRenewal().GetRouter()).GetSite()]
 				renewal.reply(response, nil)
 			}
 		},
@@ -144,7 +148,11 @@ func (l *leader) newGrant(receivedAt clock.Reading, ttl time.Duration) *controlv
 		return grant
 	}
 	fenceTime, isExact := l.getFence()
-	grant.NotBefore = durationpb.New(l.config.toUpperBound(fenceTime.Sub(l.readClock())))
+	grant.NotBefore = durationpb.New(witness.UnknownNotBefore)
+	if sealEnd, isSealed := l.getSealEnd(l.waveBarrierIndex); isSealed {
+		grant.NotBefore = durationpb.New(l.config.toUpperBound(max(fenceTime, sealEnd).Sub(l.readClock())))
+	}
+	// Routers may finish the wave without this leader, so a late seal does not prolong the previous epoch.
 	if isExact && desired.GetPhase() != controlv1.CutoverPhase_CUTOVER_PHASE_RELEASING {
 		grant.PreviousExpiry = durationpb.New(l.config.toLowerBound(min(l.fence.GetRemaining(receivedAt), ttl)))
 	}

@@ -72,7 +72,7 @@ func (s step) advanceRollout() {
 
 // isCommitPermitted reports whether only the load can still delay the commit.
 func (a assessment) isCommitPermitted() bool {
-	return a.gate.Passes() && a.state.CheckWave() == nil
+	return a.gate.Passes() && a.state.CheckWave() == nil && a.hasSealQuorum(a.now)
 }
 
 func (l *leader) getDeadline(rollout *controlv1.Rollout) time.Duration {

@@ -21,6 +21,7 @@ type routerView struct {
 	diskError  string
 	roundTrip  time.Duration
 	history    historyCheck
+	seal       sealReply
 	// firstReceivedAt is when this incarnation began to renew without a gap.
 	firstReceivedAt clock.Instant
 	// tokenIntervals is the latest SiteReport.TokenIntervalMicroseconds. It and report can be from earlier requests than renewal.
@@ -58,8 +59,10 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	}
 	if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
 		view.lists = nil // Their IDs are unique only within an incarnation.
+		view.seal = sealReply{}
 	}
 	view.renewal, view.receivedAt = renewal, queued.receivedAt.Boot
+	l.recordSealReply(view, queued)
 	if report := queued.request.GetReport(); report != nil {
 		view.report = report
 		if !queued.request.GetOmitsTokenIntervals() {

@@ -119,6 +119,12 @@ func (l *leader) explainCutover(rollout *controlv1.Rollout, now clock.Instant) {
 	if now.Sub(l.electedAt) < responsivenessTimeout {
 		return // Responsive routers may not have found this leader yet.
 	}
+	if _, isSealed := l.getSealEnd(l.waveBarrierIndex); !isSealed && !l.hasSealQuorum(now) {
+		missing := l.newQuorumBlocker(now)
+		rollout.BlockingSites = slices.Compact(slices.SortedFunc(slices.Values(missing.sites), sortorder.NaturalCompare))
+		rollout.Reason = fmt.Sprintf("the epoch cannot become visible, because %s: %s", missing.reason, missing.remedy)
+		return
+	}
 	for _, holder := range l.state.ListHolders() {
 		if l.isUnresponsiveAt(holder, now) && !slices.Contains(rollout.BlockingSites, holder.GetSite()) {
 			rollout.BlockingSites = append(rollout.BlockingSites, holder.GetSite())
