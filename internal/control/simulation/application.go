@@ -38,7 +38,7 @@ type checkedApplication struct {
 func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	before := a.GetState().GetDesiredState()
 	previousEpoch, previousWaveIndex, previousPhase := before.GetEpoch(), before.GetWaveIndex(), before.GetPhase()
-	previousWithdrawnSites := before.GetWithdrawnSites()
+	previousWithdrawnSites, previousFencing := before.GetWithdrawnSites(), before.GetFencing()
 	var residents []string
 	if entry.Index > a.node.world.checker.highestIndex {
 		residents = a.node.world.listResidentVersions(before)
@@ -74,6 +74,7 @@ func (a *checkedApplication) Apply(entry consensus.Entry) error {
 	}
 	w.checker.checkEntryPosition(entry)
 	w.checker.checkLiveSet(a.GetState())
+	w.checker.recordFencingEntry(a.cursor.Generation, entry.Index, decodeEntry(entry.Data), previousFencing, a.GetState())
 	if wasRecovering && !a.GetState().IsRecovering() {
 		w.checker.checkRecoveredVersions(after, a.cursor.Generation)
 	}

@@ -44,6 +44,13 @@ type checker struct {
 	// Logs up to abandonedGeneration were replaced by older copies, so only what routers admit is checked for them.
 	abandonedGeneration uint64
 
+	// restrictedRouters is describeRestrictedRouters for the newest state. restrictionIndexes has the entry with which each command changed it.
+	restrictedRouters  string
+	restrictionIndexes map[generationKey[string]]uint64
+	restrictions       []restriction
+	// renewalAnsweredAt is when any leader last answered a renewal.
+	renewalAnsweredAt time.Duration
+
 	rolloutIDsByKey map[generationKey[string]]uint64
 	// isAbortedByRollout has each rollout that is aborted or committed.
 	isAbortedByRollout map[generationKey[uint64]]bool
@@ -67,6 +74,7 @@ func newChecker(w *world) *checker {
 		proposals:          map[consensus.Position]proposalRecord{},
 		leaders:            map[generationKey[uint64]]processID{},
 		visibleVersions:    map[core.Epoch]core.VersionName{},
+		restrictionIndexes: map[generationKey[string]]uint64{},
 		rolloutIDsByKey:    map[generationKey[string]]uint64{},
 		isAbortedByRollout: map[generationKey[uint64]]bool{},
 	}
@@ -142,10 +150,16 @@ func (c *checker) checkLiveSet(state *state.State) {
 	for _, checked := range c.world.routers {
 		isListed := func(holder *controlv1.Holder) bool {
 			renewal := holder.GetRenewal()
-			return renewal.GetRouter() == string(checked.Name) && renewal.GetIncarnation() == uint64(checked.incarnation) && !renewal.GetRelinquished()
+			return renewal.GetRouter() == string(checked.Name) && renewal.GetIncarnation() == uint64(checked.incarnation) && !renewal.GetRelinquished() && !holder.GetIsBlocked()
 		}
-		if !state.IsRecovering() && !slices.ContainsFunc(state.ListHolders(), isListed) && checked.hasLease() {
+		if state.IsRecovering() || slices.ContainsFunc(state.ListHolders(), isListed) || !checked.hasLease() {
+			continue
+		}
+		if !checked.isExtended() {
 			reportViolation(InvariantLiveSet, "%s has a lease but is not a live holder", checked.Name)
+		}
+		if gate, site := state.EvaluateGate(0, (*controlv1.Holder).GetRenewal), string(checked.Site); !gate.IsSiteLive(site) && !slices.Contains(gate.ExtendedSites, site) {
+			reportViolation(InvariantLiveSet, "%s has an extension, but the gate omits its site", checked.Name)
 		}
 	}
 }

@@ -59,6 +59,10 @@ func listFaultKinds() []faultKind {
 		{"worker loss", core.RoleRouter, fault.loseWorker},
 		{"site outage", core.RoleRouter, fault.loseSite},
 		{"worker link loss", core.RoleRouter, fault.hideWorker},
+		{"control outage", "", fault.loseControlGroup},
+		{"site cut from control", core.RoleRouter, fault.cutSiteFromControls},
+		{"split between sites", core.RoleRouter, fault.splitSites},
+		{"shared witness", core.RoleRouter, fault.moveSharedWitness},
 	}
 }
 

@@ -22,8 +22,11 @@ const (
 	// loaded workers carry if that increases the fleet's excess load, that no entry takes a worker from a version that needs it,
 	// unless the operator accepted either, and that at most two versions admit requests.
 	InvariantAvailability Invariant = "availability"
-	// InvariantLiveSet requires that a router with a lease is in the replicated live set.
+	// InvariantLiveSet requires that a router with a grant is a live holder, and that the gate counts the site of one with an extension.
 	InvariantLiveSet Invariant = "live set"
+	// InvariantExtension requires that no state is extended one TTL after a later drain or
+	// removal has succeeded, or beyond the extension limit.
+	InvariantExtension Invariant = "extension"
 	// InvariantCommands requires that a retried command has one result, that no aborted or
 	// stage-only rollout commits, and that only a rollout which permits it withdraws a site.
 	InvariantCommands Invariant = "commands"

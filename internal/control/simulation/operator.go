@@ -148,6 +148,9 @@ func (c *commandCall) sendAttempt() {
 				c.world.checker.checkCommandResult(server.application.cursor.Generation, c.command, response.GetRollout())
 				c.world.network.sendMessage(server.machine, c.machine, c.handleResult)
 			}
+			if err == nil {
+				c.world.checker.recordRestriction(server.application.cursor.Generation, c.command, server.application.GetState())
+			}
 		})
 	})
 }

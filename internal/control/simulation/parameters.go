@@ -40,7 +40,7 @@ type parameters struct {
 func drawParameters(random *rand.Rand) parameters {
 	drawn := parameters{
 		controlCount:      chooseOne(random, 3, 5, 5),
-		siteCount:         chooseOne(random, 2, 3, 4),
+		siteCount:         chooseOne(random, 2, 3, 3, 4, 5),
 		coordinator:       leader.DefaultConfig(),
 		raft:              consensus.DefaultConfig(),
 		maxRoundTrip:      chooseOne(random, time.Millisecond, 30*time.Millisecond, 250*time.Millisecond, 250*time.Millisecond),
@@ -54,6 +54,7 @@ func drawParameters(random *rand.Rand) parameters {
 	drawn.maxJitter = chooseOne(random, 0, drawn.maxRoundTrip/10, drawn.maxRoundTrip)
 	drawn.coordinator.LeaseTTL = chooseOne(random, 2*time.Second, 5*time.Second, 10*time.Second, 15*time.Second)
 	drawn.coordinator.MaxClockRateError = chooseOne(random, 0.001, 0.05)
+	drawn.coordinator.ExtensionLimit = chooseOne(random, 15*time.Second, time.Hour, time.Hour)
 	drawn.coordinator.EarlyRelease = chooseOne(random, false, true, true)
 	drawn.raft.SnapshotEntryCount = chooseOne[uint64](random, 8, 64, 4096)
 	enabledShare := chooseOne(random, 0.15, 0.4, 1)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
-	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 )
 
@@ -236,9 +235,10 @@ func (l *quorumLoss) drainUnreportedSites() {
 	}
 	state := leader.application.GetState()
 	for _, name := range state.ListUnreportedRouters() {
-		if site := controlapi.FindMember(state.GetDesiredState().GetRegistry(), name).GetSite(); site != string(l.witnessSite.name) {
-			command := newDrainCommand(site, true)
-			l.operator.recoveryIndexes[command] = state.GetRecoveryIndex()
+		if drained := l.findRouter(core.NodeName(name)).site; drained != l.witnessSite {
+			command, recoveryIndex := newDrainCommand(string(drained.name), true), state.GetRecoveryIndex()
+			l.stopSite(drained, func() bool { return l.checker.lastWaveIndex > recoveryIndex || l.highestGeneration > recoveryIndex })
+			l.operator.recoveryIndexes[command] = recoveryIndex
 			l.operator.executeCommand(command, nil)
 		}
 	}

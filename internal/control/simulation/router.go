@@ -37,6 +37,7 @@ type router struct {
 
 func (r *router) start() {
 	r.holder = lease.NewHolder(r.Name, r.Site, r.incarnation, r.record)
+	r.holder.StartWitness(r.Now(), r.Address)
 	r.handlePoll()
 }
 
@@ -48,7 +49,7 @@ func (r *router) discardState() {
 func (r *router) handlePoll() {
 	r.setTimer(routerPollInterval, r.handlePoll)
 	r.holder.ObserveReport(r.sampleReport())
-	r.renewIfDue()
+	r.publishLease()
 }
 
 func (r *router) sampleReport() *controlv1.SiteReport {
@@ -100,6 +101,7 @@ func (r *router) sendRequest(request *controlv1.RenewRequest) {
 	r.world.callLeader(r.machine, func(server *controlNode) {
 		server.application.Renew(request, func(response *controlv1.RenewResponse, err error) {
 			if err == nil {
+				r.world.checker.renewalAnsweredAt = r.world.now
 				r.world.network.sendMessage(server.machine, r.machine, func() { r.handleResponse(proto.CloneOf(response)) })
 			}
 		})
@@ -117,6 +119,7 @@ func (r *router) handleDesiredState(desired *controlv1.DesiredState) {
 }
 
 func (r *router) publishLease() {
+	r.sendWitnessCalls()
 	r.saveRecord(r.holder.GetEpochRecord())
 	if desired := r.holder.GetDesiredState(); desired.GetLogIndex() > r.site.desired.GetLogIndex() {
 		r.site.desired = desired

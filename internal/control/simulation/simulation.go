@@ -53,6 +53,8 @@ type world struct {
 	highestGeneration uint64
 	// diskReplacementCount is how often every control disk was replaced at once.
 	diskReplacementCount int
+	// sharedWitnessUntil is the end of the fault that moves a witness between two sides.
+	sharedWitnessUntil time.Duration
 }
 
 // Run simulates seed. It returns the first Violation, if any, and writes the
