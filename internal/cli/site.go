@@ -12,10 +12,17 @@ import (
 )
 
 func newSiteCommand() *cobra.Command {
+	remove := newSiteSubcommand("remove", "Unregister every node of a drained site, which must be stopped", removeSite)
+	remove.Long = `Unregister every node of a drained site, which must be stopped.
+
+If the other sites' witnesses form no majority, this command is your statement that the
+site's routers are stopped, and stay stopped. Rollouts then continue without their votes.
+If they still run behind a partition, clients there can get an older epoch. The command
+fails while any node that reaches the leader still hears from them.`
 	return cliutil.NewGroup("site", "Take sites out of service and back",
 		addAcceptOutageFlag(newSiteDrainCommand("drain", true, "Stop renewing a site's leases, so that it refuses requests and blocks no rollout")),
 		newSiteDrainCommand("undrain", false, "Return a drained site to service"),
-		addAcceptOutageFlag(newSiteSubcommand("remove", "Unregister every node of a drained site", removeSite)),
+		addAcceptOutageFlag(remove),
 	)
 }
 

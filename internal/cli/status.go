@@ -82,6 +82,9 @@ func printStatus(output io.Writer, status *controlv1.Status) error {
 		fmt.Fprintf(output, "Version:  %s\nPrevious: %s\n", cmp.Or(status.Version, "none"), cmp.Or(status.PreviousVersion, "none"))
 	}
 	fmt.Fprintf(output, "Leader:   %s\n", status.Leader)
+	if len(status.Witnesses.GetWitnesses()) > 0 {
+		fmt.Fprintf(output, "Leases:   %s\n", describeWitnesses(status.Witnesses))
+	}
 	if started := status.Rollout.GetStarted(); started != nil {
 		fmt.Fprintf(output, "Rollout:  started %s by %s\n", humanize.Time(started.Time.AsTime()), started.Actor)
 	}
@@ -98,6 +101,15 @@ func printStatus(output io.Writer, status *controlv1.Status) error {
 	err := cliutil.PrintTable(output, []string{"CLIENTS OF", "ROUTERS", "REQUESTS/S", "ERRORS/S", "4XX/S", "FIRST TOKEN P50/P95", "INTER-TOKEN P50/P95"},
 		append(rows, formatTrafficRow("all sites", status.Traffic)))
 	return cmp.Or(err, printRefusals(output, status.Sites))
+}
+
+func describeWitnesses(status *controlv1.WitnessStatus) string {
+	description := fmt.Sprintf("%d of %d witnesses respond, and extend leases for up to %v without the control group",
+		len(status.Witnesses)-len(status.UnresponsiveWitnesses), len(status.Witnesses), status.ExtensionLimit.AsDuration())
+	if len(status.SuspendedSites) > 0 {
+		description += ", except in " + strings.Join(status.SuspendedSites, ", ")
+	}
+	return description
 }
 
 func printRefusals(output io.Writer, sites []*controlv1.SiteStatus) error {

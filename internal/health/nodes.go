@@ -115,6 +115,10 @@ func (d *diagnosis) checkControlGroup() {
 		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
 	}
 	d.checkHistory()
+	if witnesses := d.status.GetWitnesses(); witnesses.GetLacksQuorum() {
+		names := witnesses.GetUnresponsiveWitnesses()
+		d.addProblem(witnessQuorumLost, "No rollout, rollback, revocation, drain or removal takes effect, because no majority of witnesses reaches the leader. Missing: %s.", joinFirst(names)).Nodes = names
+	}
 	if limit := d.status.GetLeaseTtlWarning(); limit != "" {
 		d.addProblem(leaseTTLLimited, "%s", limit)
 	}

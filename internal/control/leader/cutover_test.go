@@ -173,8 +173,8 @@ func TestRecoveryWaitsForOneTTLAndEveryRouter(t *testing.T) {
 	require.ErrorIs(t, err, lease.ErrNoLease)
 
 	f.execute(`drain_site {name: "s2" drained: true}`)
-	require.Equal(t, "waiting 5s for earlier leases to expire", f.getStatus().GetRecovery())
-	f.runFor(6 * time.Second)
+	require.Equal(t, "waiting 10s for earlier leases to expire", f.getStatus().GetRecovery(), "the stopped router may just have voted")
+	f.runFor(11 * time.Second)
 	admission, err := f.sites[0].holder.GetLease().Admit(f.now, core.DefaultCohort)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, admission.Epoch)

@@ -7,3 +7,9 @@ func (c *Coordinator) ListSwapCheckSlots() (slots []float64) {
 	}
 	return slots
 }
+
+// HasSeal reports whether a quorum of witnesses has barrierIndex.
+func (c *Coordinator) HasSeal(barrierIndex uint64) bool {
+	_, isSealed := c.leader.getSealEnd(barrierIndex)
+	return isSealed
+}

@@ -161,7 +161,7 @@ func TestRecoveryWaitsForAControlNodeIfEveryRecordIsAnOlderCopy(t *testing.T) {
 }
 
 func TestRecoveryNeedsNoControlNodeIfEverySiteKeptARouterRunning(t *testing.T) {
-	f := newFleet(t, true)
+	f := newWitnessedFleet(t)
 	f.execute(`add_nodes {members {name: "stopped" role: "control" site: "remote" address: "host:2"}}`)
 	f.restoreBackup(f.takeBackup())
 	requireAbout(t, 10*time.Second, f.runUntilRecovered())
@@ -187,7 +187,7 @@ func TestRecoveryWaitsForWorkersOfRemovedRouter(t *testing.T) {
 }
 
 func TestRecoveryNeedsNoWorkerIfEveryRouterKeptRunning(t *testing.T) {
-	f := newFleet(t, true)
+	f := newWitnessedFleet(t)
 	f.execute(`add_nodes {members {name: "stopped" role: "worker" site: "s0" address: "host:3" slots: 1}}`)
 	f.restoreBackup(f.takeBackup())
 	requireAbout(t, 10*time.Second, f.runUntilRecovered())

@@ -49,6 +49,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),
 		HistoryState:    l.getHistoryState(now),
+		Witnesses:       l.describeWitnesses(now),
 	}
 	if queued := c.state.GetQueuedRollout(); queued != rollout {
 		status.QueuedRollout = l.copyRollout(queued, now)

@@ -32,14 +32,13 @@ func (s step) advanceFencing(isScanDue bool) {
 	if !isScanDue || s.state.GetClusterVersion() < core.ClusterVersion6 {
 		return
 	}
-	s.proposeExtensionLimit()
-	if !s.hasSealQuorum(s.now) {
-		return
+	if s.hasSealQuorum(s.now) {
+		s.sealing.quorumSeenAt = s.now
+		s.proposeSuspensions()
 	}
-	s.sealing.quorumSeenAt = s.now
-	s.proposeSuspensions()
 	if s.now.Sub(s.sealing.reviewedAt) >= reviewInterval {
 		s.sealing.reviewedAt = s.now
+		s.proposeExtensionLimit()
 		s.proposeWitnesses()
 	}
 }
@@ -67,10 +66,11 @@ func (l *leader) hasSealQuorum(now clock.Instant) bool {
 	})
 }
 
+// proposeExtensionLimit leaves a fleet that has never had enough witnesses without Fencing.
 func (s step) proposeExtensionLimit() {
 	fencing, ratio := s.state.GetFencing(), s.config.getRateRatio()
 	isCurrent := fencing.GetExtensionLimit().AsDuration() == s.config.ExtensionLimit && fencing.GetClockRateRatio() == ratio
-	if isCurrent || isPending(s.leader, (*controlv1.Entry).GetSetExtensionLimit) {
+	if isCurrent || fencing == nil && len(s.selectWitnesses()) == 0 || isPending(s.leader, (*controlv1.Entry).GetSetExtensionLimit) {
 		return
 	}
 	limit := &controlv1.SetExtensionLimit{ExtensionLimit: durationpb.New(s.config.ExtensionLimit), ClockRateRatio: ratio}
@@ -92,7 +92,7 @@ func (s step) proposeSuspensions() {
 
 func (s step) proposeWitnesses() {
 	isWavePending := controlapi.IsWavePending(s.state.GetDesiredState()) || isPending(s.leader, (*controlv1.Entry).GetCommit)
-	if isWavePending || s.state.CheckWitnessChange() != nil || isPending(s.leader, (*controlv1.Entry).GetSetWitnesses) {
+	if isWavePending || !s.hasSealQuorum(s.now) || s.state.CheckWitnessChange() != nil || isPending(s.leader, (*controlv1.Entry).GetSetWitnesses) {
 		return
 	}
 	// A witness that has not found this leader yet is not silent.

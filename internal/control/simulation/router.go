@@ -37,7 +37,7 @@ type router struct {
 
 func (r *router) start() {
 	r.holder = lease.NewHolder(r.Name, r.Site, r.incarnation, r.record)
-	r.holder.StartWitness(r.Now(), r.Address)
+	r.holder.StartWitness(r.Now())
 	r.handlePoll()
 }
 
@@ -121,9 +121,7 @@ func (r *router) handleDesiredState(desired *controlv1.DesiredState) {
 func (r *router) publishLease() {
 	r.sendWitnessCalls()
 	r.saveRecord(r.holder.GetEpochRecord())
-	if desired := r.holder.GetDesiredState(); desired.GetLogIndex() > r.site.desired.GetLogIndex() {
-		r.site.desired = desired
-	}
+	r.site.desired = controlapi.MergeDesiredState(r.site.desired, r.holder.GetSiteState(r.Now()))
 	r.probeLease()
 	r.renewIfDue()
 }

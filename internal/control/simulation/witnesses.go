@@ -37,7 +37,7 @@ func (r *router) sendWitnessCalls() {
 	}
 }
 
-func (r *router) handleWitnessResponse(peer *router, response *controlv1.WitnessResponse) {
+func (r *router) handleWitnessResponse(peer *router, response *controlv1.CallWitnessResponse) {
 	wasExtended, wasReady := r.isExtended(), r.holder.GetWitnessStatus(r.Now()).IsReady
 	r.holder.HandleWitnessResponse(r.Now(), peer.Member, response)
 	if !wasReady && r.holder.GetWitnessStatus(r.Now()).IsReady {

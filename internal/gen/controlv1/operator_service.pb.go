@@ -412,8 +412,10 @@ type Status struct {
 	HistoryState HistoryState `protobuf:"varint,120,opt,name=history_state,json=historyState,proto3,enum=gulmora.control.v1.HistoryState" json:"history_state,omitempty"`
 	// Only with include_nodes: the ephemeral workers that left at cluster version 5 or later, and may return.
 	DepartedWorkers []string `protobuf:"bytes,150,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent until the fleet first has witnesses, also after a recovery.
+	Witnesses     *WitnessStatus `protobuf:"bytes,160,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -589,6 +591,13 @@ func (x *Status) GetHistoryState() HistoryState {
 func (x *Status) GetDepartedWorkers() []string {
 	if x != nil {
 		return x.DepartedWorkers
+	}
+	return nil
+}
+
+func (x *Status) GetWitnesses() *WitnessStatus {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -1401,7 +1410,7 @@ var File_gulmora_control_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\n" +
-	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"]\n" +
+	")gulmora/control/v1/operator_service.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgulmora/control/v1/access.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a gulmora/control/v1/fencing.proto\x1a\x1fgulmora/control/v1/health.proto\x1a\x1fgulmora/control/v1/report.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"]\n" +
 	"\x0eExecuteRequest\x125\n" +
 	"\acommand\x18\x01 \x01(\v2\x1b.gulmora.control.v1.CommandR\acommand\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\"H\n" +
@@ -1417,7 +1426,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\x89\b\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xcb\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1441,7 +1450,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0equeued_rollout\x18\x8c\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\rqueuedRollout\x124\n" +
 	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\x12E\n" +
 	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\x12*\n" +
-	"\x10departed_workers\x18\x96\x01 \x03(\tR\x0fdepartedWorkers\"\xd1\x01\n" +
+	"\x10departed_workers\x18\x96\x01 \x03(\tR\x0fdepartedWorkers\x12@\n" +
+	"\twitnesses\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.WitnessStatusR\twitnesses\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1603,13 +1613,14 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*Traffic)(nil),             // 22: gulmora.control.v1.Traffic
 	(*Health)(nil),              // 23: gulmora.control.v1.Health
 	(*SwapStatus)(nil),          // 24: gulmora.control.v1.SwapStatus
-	(*WorkerVersion)(nil),       // 25: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 26: gulmora.control.v1.Binary
-	(NodeState)(0),              // 27: gulmora.control.v1.NodeState
-	(*Process)(nil),             // 28: gulmora.control.v1.Process
-	(*LoadForecast)(nil),        // 29: gulmora.control.v1.LoadForecast
-	(*Access)(nil),              // 30: gulmora.control.v1.Access
-	(*Change)(nil),              // 31: gulmora.control.v1.Change
+	(*WitnessStatus)(nil),       // 25: gulmora.control.v1.WitnessStatus
+	(*WorkerVersion)(nil),       // 26: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 27: gulmora.control.v1.Binary
+	(NodeState)(0),              // 28: gulmora.control.v1.NodeState
+	(*Process)(nil),             // 29: gulmora.control.v1.Process
+	(*LoadForecast)(nil),        // 30: gulmora.control.v1.LoadForecast
+	(*Access)(nil),              // 31: gulmora.control.v1.Access
+	(*Change)(nil),              // 32: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	18, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
@@ -1629,31 +1640,32 @@ var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	19, // 14: gulmora.control.v1.Status.queued_rollout:type_name -> gulmora.control.v1.Rollout
 	24, // 15: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
 	0,  // 16: gulmora.control.v1.Status.history_state:type_name -> gulmora.control.v1.HistoryState
-	16, // 17: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	22, // 18: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	17, // 19: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	25, // 20: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	26, // 21: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	27, // 22: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	28, // 23: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
-	29, // 24: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
-	30, // 25: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	31, // 26: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	1,  // 27: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	3,  // 28: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	5,  // 29: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	12, // 30: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	14, // 31: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	2,  // 32: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	4,  // 33: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	6,  // 34: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	13, // 35: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	15, // 36: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	32, // [32:37] is the sub-list for method output_type
-	27, // [27:32] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 17: gulmora.control.v1.Status.witnesses:type_name -> gulmora.control.v1.WitnessStatus
+	16, // 18: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	22, // 19: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	17, // 20: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	26, // 21: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	27, // 22: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	28, // 23: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	29, // 24: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	30, // 25: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
+	31, // 26: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	32, // 27: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	1,  // 28: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	3,  // 29: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	5,  // 30: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	12, // 31: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	14, // 32: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	2,  // 33: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	4,  // 34: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	6,  // 35: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	13, // 36: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	15, // 37: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	33, // [33:38] is the sub-list for method output_type
+	28, // [28:33] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }
@@ -1664,6 +1676,7 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 	file_gulmora_control_v1_access_proto_init()
 	file_gulmora_control_v1_command_proto_init()
 	file_gulmora_control_v1_desired_state_proto_init()
+	file_gulmora_control_v1_fencing_proto_init()
 	file_gulmora_control_v1_health_proto_init()
 	file_gulmora_control_v1_report_proto_init()
 	file_gulmora_control_v1_rollout_proto_init()
