@@ -38,9 +38,9 @@ func (r *router) sendWitnessCalls() {
 }
 
 func (r *router) handleWitnessResponse(peer *router, response *controlv1.CallWitnessResponse) {
-	wasExtended, wasReady := r.isExtended(), r.holder.GetWitnessStatus(r.Now()).IsReady
+	wasExtended, wasReady := r.isExtended(), r.holder.GetStatus(r.Now()).GetIsVoting()
 	r.holder.HandleWitnessResponse(r.Now(), peer.Member, response)
-	if !wasReady && r.holder.GetWitnessStatus(r.Now()).IsReady {
+	if !wasReady && r.holder.GetStatus(r.Now()).GetIsVoting() {
 		r.world.recordEvent("witness: caught up from peers", "node", r.Name)
 	}
 	if !wasExtended && r.isExtended() {

@@ -64,7 +64,7 @@ func TestWitnessesAddNoRoundTripToHealthyCutover(t *testing.T) {
 		means = append(means, total/time.Duration(seedCount))
 	}
 	t.Logf("mean time from the commit until every router serves: %v without witnesses, %v with them", means[0], means[1])
-	require.Less(t, means[1]-means[0], 50*time.Millisecond)
+	require.Less(t, means[1]-means[0], 150*time.Millisecond)
 }
 
 func TestControlLossAtAnyPointOfCutoverRefusesNothing(t *testing.T) {

@@ -69,6 +69,7 @@ func TestSiteWithoutHolderBlocksGateUntilItsSuspensionIsSealed(t *testing.T) {
 	require.NoError(t, m.apply(`suspend_sites {sites: ["b", "c"]}`))
 	suspensionIndex := m.index
 	require.Equal(t, []string{"c"}, m.GetFencing().GetSuspendedSites(), "site b has a live holder")
+	require.Equal(t, suspensionIndex, m.GetFencing().GetBarrierIndex())
 	require.Equal(t, suspensionIndex, m.GetAwaitedBarrier())
 	require.NoError(t, m.apply("record_seal {barrier_index: %d}", suspensionIndex-1))
 	require.Error(t, m.commit())

@@ -365,6 +365,206 @@
       old: "h.handleReorderedResponse(request, now, response)"
       new: "if response.Grant != nil && !h.isRelinquished { h.lease.applyGrant(request.sentAt, now, response.GetGrant()) }"
 
+# Witnesses.
+- name: commit-is-no-barrier
+  rule: Each wave's commit is a barrier.
+  faults: [site cut from control]
+  edits:
+    - file: control/state/cutover.go
+      old: "\tt.raiseBarrier()\n"
+      new: ""
+    - file: control/leader/coordinator.go
+      old: "c.waveBarrierIndex = committed.Index"
+      new: ""
+- name: not-before-ignores-seal
+  rule: A grant's not-before time follows the end of the seal.
+  faults: [site cut from control]
+  edits:
+    - file: control/leader/renewals.go
+      old: "max(fenceTime, sealEnd)"
+      new: "max(fenceTime, 0*sealEnd)"
+- name: unsealed-grant-has-not-before
+  rule: A grant has no not-before time until a quorum has the commit.
+  faults: [split between sites, shared witness]
+  edits:
+    - file: control/leader/renewals.go
+      old: "l.getSealEnd(l.waveBarrierIndex); isSealed"
+      new: "l.getSealEnd(l.waveBarrierIndex); isSealed || true"
+- name: activation-without-seal
+  rule: A wave is active only after its seal has ended.
+  faults: [site cut from control]
+  edits:
+    - file: control/leader/cutover.go
+      old: "s.now >= fenceTime && hasSealEnded"
+      new: "s.now >= fenceTime"
+- name: early-activation-without-seal
+  rule: An early activation waits for the seal, because a router with an extension is no holder.
+  faults: [site cut from control]
+  edits:
+    - file: control/leader/cutover.go
+      old: "len(awaitedRouters) == 0 && hasSealEnded"
+      new: "len(awaitedRouters) == 0"
+    - file: control/leader/cutover.go
+      old: " && !s.isPromiseExpected(s.now)"
+      new: ""
+- name: seal-ignores-promises
+  rule: A seal ends when its quorum's promises do.
+  faults: [site cut from control]
+  edits:
+    - file: control/leader/seals.go
+      old: "r.receivedAt.Add(r.GetEarlierPromise().AsDuration())"
+      new: "r.receivedAt"
+- name: seal-counts-older-barrier
+  rule: A witness counts toward a seal only if it has the barrier.
+  faults: [site cut from control, split between sites, shared witness]
+  edits:
+    - file: control/leader/seals.go
+      old: " && reply.GetBarrierIndex() >= barrierIndex"
+      new: ""
+- name: seal-counts-unready-witness
+  rule: Only ready witnesses count toward a seal.
+  unit_test: {package: control/leader, name: TestSealCountsOnlyRecentRepliesOfReadyWitnesses}
+  edits:
+    - file: control/leader/seals.go
+      old: "reply.GetIsReady() && "
+      new: ""
+- name: seal-round-never-expires
+  rule: The leader discards a witness's reply before a restarted process can catch up from its peers.
+  unit_test: {package: control/leader, name: TestSealCountsOnlyRecentRepliesOfReadyWitnesses}
+  edits:
+    - file: control/leader/seals.go
+      old: "Duration: witness.MaxExtension}"
+      new: "Duration: 100 * witness.MaxExtension}"
+- name: seal-counts-removed-witness
+  rule: A new router of a removed witness's name does not answer for it.
+  unit_test: {package: control/leader, name: TestRemovedWitnessIsNotAnsweredForByNewRouterOfItsName}
+  edits:
+    - file: control/leader/seals.go
+      old: " && !member.GetIsRemoved()"
+      new: ""
+- name: stopped-witness-has-no-promise
+  rule: A stopped witness counts toward a seal only after the longest extension.
+  unit_test: {package: control/leader, name: TestStoppedSiteCountsTowardSealAfterLongestExtension}
+  edits:
+    - file: control/leader/seals.go
+      old: "l.config.toUpperBound(witness.MaxExtension)"
+      new: "0"
+- name: half-is-quorum
+  rule: A quorum is a majority.
+  faults: [split between sites]
+  edits:
+    - file: lease/witness/quorum.go
+      old: "len(set)/2 + 1"
+      new: "(len(set) + 1) / 2"
+- name: set-replaced-at-once
+  rule: The previous witnesses count until the seal of the change has ended.
+  unit_test: {package: control/state, name: TestWitnessSetChangesOnceItsSealHasEnded}
+  edits:
+    - file: control/state/fencing.go
+      old: " && t.snapshot.GetSealedIndex() >= t.snapshot.GetWitnessChangeIndex()"
+      new: ""
+- name: gate-reads-only-holders
+  rule: The gate counts a site that may have an extension.
+  faults: [site cut from control]
+  edits:
+    - file: control/state/gate.go
+      old: "s.mayHaveExtension(site.Name)"
+      new: "false"
+- name: gate-omits-site-before-seal
+  rule: The gate omits a suspended site only after the seal of its suspension has ended.
+  faults: [site cut from control]
+  edits:
+    - file: control/state/fencing.go
+      old: " || s.snapshot.GetSealedIndex() < s.snapshot.GetSuspensionIndexes()[site]"
+      new: ""
+- name: suspension-is-no-barrier
+  rule: A suspension is a barrier.
+  unit_test: {package: control/state, name: TestSiteWithoutHolderBlocksGateUntilItsSuspensionIsSealed}
+  edits:
+    - file: control/state/fencing.go
+      old: "indexes[site.Name] == t.index {"
+      new: "false {"
+- name: seal-recorded-before-its-end
+  rule: The leader logs a seal once its promises have ended.
+  faults: [site cut from control]
+  edits:
+    - file: control/leader/seals.go
+      old: "!s.hasSealEnded(awaited, s.now)"
+      new: "len(s.sealing.seals) == 0"
+    - file: control/leader/seals.go
+      old: "known.endsAt <= s.now"
+      new: "true"
+- name: suspended-router-extends
+  rule: A router whose site is suspended asks for no extension.
+  faults: [site cut from control]
+  edits:
+    - file: lease/extension.go
+      old: " || slices.Contains(fencing.GetSuspendedSites(), string(h.site))"
+      new: " || slices.Contains([]string{}, string(h.site))"
+- name: command-succeeds-at-commit
+  rule: A drain or a removal succeeds once a quorum has it.
+  faults: [split between sites, site drain, router removal]
+  edits:
+    - file: control/leader/restrictions.go
+      old: "isSealed || !isRestriction(command)"
+      new: "isSealed || true"
+- name: vote-for-older-barrier
+  rule: A witness votes only for its own barrier.
+  faults: [site cut from control, split between sites, shared witness]
+  edits:
+    - file: lease/witness/witness.go
+      old: "!hasSameBarrier || "
+      new: "!hasSameBarrier && false || "
+- name: vote-after-limit
+  rule: A witness stops voting at the extension limit.
+  faults: [control outage]
+  edits:
+    - file: lease/witness/witness.go
+      old: "w.isReady && !w.allowance.HasPassed(now)"
+      new: "w.isReady"
+- name: restart-forgets-promise
+  rule: A restarted witness assumes that it has just voted.
+  faults: [shared witness, site cut from control, crash]
+  edits:
+    - file: lease/witness/witness.go
+      old: "if w.hasNoAssumedPromise {"
+      new: "if true {"
+- name: vote-omits-promise
+  rule: A router that finishes a wave waits for its quorum's earlier promises.
+  faults: [site cut from control, split between sites, shared witness]
+  edits:
+    - file: lease/witness/witness.go
+      old: "Vote{EarlierPromise: w.getEarlierPromise(now), "
+      new: "Vote{"
+- name: vote-omits-fence
+  rule: A router that finishes a wave waits for the fence.
+  faults: [site cut from control, split between sites, isolation]
+  edits:
+    - file: lease/witness/witness.go
+      old: "FenceBound: encodeRemaining(now, w.fenceBound), "
+      new: ""
+- name: recovery-ignores-promises
+  rule: A recovery outlasts every router's promises.
+  unit_test: {package: control/leader, name: TestRecoveryOutlastsPromises}
+  edits:
+    - file: control/leader/recoveryseal.go
+      old: "known.endsAt = max(known.endsAt, endsAt)"
+      new: "_ = endsAt"
+- name: recovery-ignores-stopped-routers
+  rule: A recovery outlasts the promises of a stopped router.
+  unit_test: {package: control/leader, name: TestRecoveryOutlastsPromisesOfStoppedRouter}
+  edits:
+    - file: control/leader/recoveryseal.go
+      old: "known.hasStoppedRouter = true"
+      new: ""
+- name: recovery-joins-rounds
+  rule: Every router must answer a recovery in one round.
+  unit_test: {package: control/leader, name: TestRecoveryNeedsEveryRouterInOneRound}
+  edits:
+    - file: control/leader/recoveryseal.go
+      old: "case l.state.IsRouterStopped(router):"
+      new: "case l.state.IsSettled(router):"
+
 # Waves and capacity.
 - name: wave-keeps-fence
   rule: Each wave has its own not-before time.
