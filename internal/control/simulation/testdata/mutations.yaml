@@ -531,7 +531,7 @@
       new: "if true {"
 - name: vote-omits-promise
   rule: A router that finishes a wave waits for its quorum's earlier promises.
-  faults: [site cut from control, split between sites, shared witness]
+  unit_test: {package: lease, name: TestWitnessesFinishAWaveWithoutARefusalOrAnOlderEpoch}
   edits:
     - file: lease/witness/witness.go
       old: "Vote{EarlierPromise: w.getEarlierPromise(now), "
