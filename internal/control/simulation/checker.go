@@ -155,7 +155,9 @@ func (c *checker) checkLiveSet(state *state.State) {
 		if state.IsRecovering() || slices.ContainsFunc(state.ListHolders(), isListed) || !checked.hasLease() {
 			continue
 		}
-		if !checked.isExtended() {
+		if isBlocked := checked.isBlocked(state); isBlocked && !checked.admitsRequests() {
+			continue
+		} else if !checked.isExtended() && (!isBlocked || !state.HasWitnesses()) {
 			reportViolation(InvariantLiveSet, "%s has a lease but is not a live holder", checked.Name)
 		}
 		if gate, site := state.EvaluateGate(0, (*controlv1.Holder).GetRenewal), string(checked.Site); !gate.IsSiteLive(site) && !slices.Contains(gate.ExtendedSites, site) {
@@ -186,7 +188,7 @@ func (c *checker) checkCommit(state *state.State, generation uint64) {
 // checkWave requires that the entry at position has just committed a wave.
 func (c *checker) checkWave(state *state.State, position consensus.Position) {
 	desired := state.GetDesiredState()
-	c.checkGate(desired, c.proposals[position].proposedAt)
+	c.checkGate(state, c.proposals[position].proposedAt)
 	c.checkLoadedCapacity(state, c.proposals[position])
 	if len(desired.GetWithdrawnSites()) > 0 {
 		c.world.recordEvent("wave: without a withdrawn site", "epoch", desired.GetEpoch())
@@ -205,15 +207,18 @@ func (c *checker) getOldestSample(proposedAt time.Duration) time.Duration {
 	return proposedAt - c.controlFreezeDuration - time.Duration(float64(reportLifetime)/slowestClockRate)
 }
 
-func (c *checker) checkGate(desired *controlv1.DesiredState, proposedAt time.Duration) {
-	oldestSample := c.getOldestSample(proposedAt)
+func (c *checker) checkGate(replicated *state.State, proposedAt time.Duration) {
+	desired, oldestSample := replicated.GetDesiredState(), c.getOldestSample(proposedAt)
+	isLive := func(member *router) bool {
+		return member.hasLease() && (!member.isBlocked(replicated) || member.admitsRequests())
+	}
 	version := desired.GetCurrent().GetName()
 	undrainedCount, verifiedCount := 0, 0
 	for _, checked := range c.world.sites {
 		checked.recordVerifiedVersions()
 		verifiedAt, wasVerified := checked.verifiedAt[version]
 		isVerified := wasVerified && verifiedAt >= oldestSample
-		if !isVerified && slices.ContainsFunc(checked.routers, (*router).hasLease) {
+		if !isVerified && slices.ContainsFunc(checked.routers, isLive) {
 			reportViolation(InvariantCommitGate, "epoch %d is committed, but live site %s has not had %s on 70%% of its slots since %v",
 				desired.GetEpoch(), checked.name, version, oldestSample)
 		}

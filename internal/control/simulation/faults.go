@@ -63,6 +63,7 @@ func listFaultKinds() []faultKind {
 		{"site cut from control", core.RoleRouter, fault.cutSiteFromControls},
 		{"split between sites", core.RoleRouter, fault.splitSites},
 		{"shared witness", core.RoleRouter, fault.moveSharedWitness},
+		{"silent router", core.RoleRouter, fault.silenceRouter},
 	}
 }
 

@@ -38,8 +38,15 @@ type machine struct {
 }
 
 func (w *world) addMachine(name core.NodeName, role core.Role, site core.SiteName, process process) *machine {
-	added := &machine{
-		Member:     newMember(name, role, site),
+	added := w.newMachine(newMember(name, role, site), process)
+	w.machines = append(w.machines, added)
+	return added
+}
+
+// newMachine returns a machine that is not on the network until it is appended to w.machines.
+func (w *world) newMachine(member core.Member, process process) *machine {
+	return &machine{
+		Member:     member,
 		world:      w,
 		index:      len(w.machines),
 		process:    process,
@@ -47,8 +54,6 @@ func (w *world) addMachine(name core.NodeName, role core.Role, site core.SiteNam
 		bootOffset: w.drawUniform(time.Minute, 1000*time.Hour),
 		wallOffset: w.drawUniform(0, time.Second),
 	}
-	w.machines = append(w.machines, added)
-	return added
 }
 
 func newMember(name core.NodeName, role core.Role, site core.SiteName) core.Member {

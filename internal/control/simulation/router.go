@@ -26,6 +26,8 @@ type router struct {
 	// hiddenWorker is missing from reports before hiddenUntil.
 	hiddenWorker *worker
 	hiddenUntil  time.Duration
+	// Calls to voters fail before workersHiddenUntil.
+	workersHiddenUntil time.Duration
 	// delaysRelease holds back the acknowledgements of one attempt at early activation.
 	delaysRelease bool
 
@@ -120,6 +122,7 @@ func (r *router) handleDesiredState(desired *controlv1.DesiredState) {
 
 func (r *router) publishLease() {
 	r.sendWitnessCalls()
+	r.sendVoterCalls()
 	r.saveRecord(r.holder.GetEpochRecord())
 	r.site.desired = controlapi.MergeDesiredState(r.site.desired, r.holder.GetSiteState(r.Now()))
 	r.probeLease()

@@ -120,7 +120,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 		"cutover: released in a later attempt", "wave: later", "wave: interrupting", "every control disk replaced",
 		"site withdrawn", "site readmitted", "wave: without a withdrawn site",
 		"report: delta", "report: delta without its base", "report: left to another router",
-		"witness: lease extended", "witness: caught up from peers", "witness: set changing", "witness: set ended", "witness: site suspended",
+		"witness: lease extended", "witness: caught up from peers", "witness: set changing", "witness: set ended", "witness: site suspended", "holder blocked",
 	}
 	for _, kind := range listFaultKinds() {
 		names = append(names, "fault: "+kind.name)

@@ -38,6 +38,7 @@ type worker struct {
 	downUntil   time.Duration
 	// loadedAt is, by version name, when the worker last had that version ready.
 	loadedAt map[string]time.Duration
+	voter    workerVoter
 	// report is replaced, never modified.
 	report *controlv1.WorkerReport
 }
@@ -58,7 +59,7 @@ func newSite(w *world, name core.SiteName) *site {
 			advanceRate: chooseOne(w.random, 0.1, 0.6, 1, 1, 1),
 			loadedAt:    map[string]time.Duration{},
 		}
-		added.SlotCount = slotCount
+		added.SlotCount, added.voter.machine = slotCount, w.newMachine(added.Member, nil)
 		added.report = &controlv1.WorkerReport{Name: string(added.Name), SingleResident: w.drawBoolean(w.parameters.singleResidentRate)}
 		created.workers = append(created.workers, added)
 	}
@@ -81,6 +82,7 @@ func (s *site) scheduleStaging() {
 	s.recordVerifiedVersions()
 	for _, staging := range s.workers {
 		if staging.isRunning(s.world.now) {
+			staging.getVoter()
 			s.advanceRecord(staging)
 			s.advanceWorker(staging)
 		}

@@ -101,6 +101,8 @@ func (c *checker) recordFencingEntry(generation, logIndex uint64, entry *control
 		w.recordEvent("witness: set ended")
 	case len(after.GetSuspendedSites()) > len(before.GetSuspendedSites()):
 		w.recordEvent("witness: site suspended", "sites", after.GetSuspendedSites())
+	case entry.GetBlockHolder() != nil && replicated.FindHolder(entry.GetBlockHolder().GetRouter(), entry.GetBlockHolder().GetIncarnation()).GetIsBlocked():
+		w.recordEvent("holder blocked", "router", entry.GetBlockHolder().GetRouter())
 	default:
 		return
 	}

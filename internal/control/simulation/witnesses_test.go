@@ -87,3 +87,23 @@ func TestControlLossAtAnyPointOfCutoverRefusesNothing(t *testing.T) {
 		require.True(t, w.isServedEverywhere(w.checker.visibleEpoch), "seed %d", seed)
 	}
 }
+
+func TestDeadRouterDelaysCutoverByItsSiteLease(t *testing.T) {
+	t.Parallel()
+	var durations []time.Duration
+	for seed := range uint64(40) {
+		w := startServingFleet(t, seed, leader.DefaultConfig())
+		index := slices.IndexFunc(w.sites, func(candidate *site) bool { return len(candidate.routers) > 1 })
+		if index < 0 {
+			continue
+		}
+		w.runFor(15 * time.Second) // Its first grants name no voters.
+		w.operator.executeCommand(newStartCommand("v2", nil), nil)
+		require.True(t, w.runUntil(w.now+time.Minute, func() bool { return w.statistics["commit proposal"] > 1 }))
+		w.sites[index].routers[seed%2].crashProcess()
+		durations = append(durations, w.measureCutover(t))
+	}
+	slices.Sort(durations)
+	t.Logf("from the commit's proposal and the crash until every router serves: median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
+	require.Less(t, slices.Max(durations), leader.DefaultConfig().LeaseTTL*6/10)
+}
