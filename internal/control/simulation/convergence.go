@@ -19,7 +19,7 @@ func (w *world) convergeFleet() {
 	w.parameters.messageFaultRate, w.parameters.siteStreamCount = 0, 0
 	for condition := w.findUnmetCondition(); condition != ""; condition = w.findUnmetCondition() {
 		if w.now > faultDuration+convergenceTimeout {
-			reportViolation(InvariantLiveness, "%s", condition)
+			reportViolation(InvariantLiveness, "%s; %s", condition, w.describeLeaderStatus())
 		}
 		if leader := w.findLeader(); leader != nil && w.operator.pendingCount == 0 {
 			w.operator.requestFinalState(leader.application.GetState())
@@ -27,6 +27,16 @@ func (w *world) convergeFleet() {
 		}
 		w.runFor(convergenceCheckInterval)
 	}
+}
+
+func (w *world) describeLeaderStatus() string {
+	leader := w.findLeader()
+	if leader == nil {
+		return "there is no leader"
+	}
+	status, err := leader.application.GetStatus(&controlv1.GetStatusRequest{})
+	requireSuccess(err)
+	return fmt.Sprintf("the rollout's reason is %q, and the recovery's is %q", status.GetRollout().GetReason(), status.GetRecovery())
 }
 
 // repeatDiscardedOverride follows the advice for routers that saw a recovery which an intact group has refused. A copy
