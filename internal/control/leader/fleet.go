@@ -124,6 +124,7 @@ func (f *measuredFleet) findRole(version *controlv1.Version) (_ planner.Role, ha
 
 // reassignAbsentWorkers returns the current version for each worker that f lacks, if no cohort
 // has or will get its assigned one. A lost site would otherwise load that version on its return.
+// It also covers a worker that its site has moved to the current version during a control outage.
 func (f *measuredFleet) reassignAbsentWorkers(desired *controlv1.DesiredState) map[string]string {
 	changes := map[string]string{}
 	for name := range desired.GetAssignments() {
@@ -131,8 +132,11 @@ func (f *measuredFleet) reassignAbsentWorkers(desired *controlv1.DesiredState) m
 			changes[name] = desired.GetCurrent().GetName()
 		}
 	}
-	for _, name := range f.workerNames {
-		delete(changes, name)
+	currentRole, _ := f.findRole(desired.GetCurrent())
+	for index, name := range f.workerNames {
+		if worker := f.Workers[index]; !worker.IsSingleResident || worker.States[currentRole] != planner.StateReady {
+			delete(changes, name)
+		}
 	}
 	return changes
 }
