@@ -11,6 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
@@ -82,7 +83,7 @@ func (s *server) Watch(ctx context.Context, call *connect.Request[controlv1.Watc
 func (s *server) produceUpdates(ctx context.Context, request *controlv1.WatchRequest, updates chan<- *controlv1.WatchResponse) error {
 	peer, registryIndex := transport.PeerFromContext(ctx), request.GetRegistryIndex()
 	refusal := core.CheckBinarySupported(peer.Name, request.GetBinary().GetClusterVersion())
-	for {
+	for delay := time.Duration(request.GetAnswerDelayMilliseconds()) * time.Millisecond; ; delay = 0 {
 		var response *controlv1.WatchResponse
 		var changed <-chan struct{}
 		err := s.group.Do(ctx, func() {
@@ -99,6 +100,10 @@ func (s *server) produceUpdates(ctx context.Context, request *controlv1.WatchReq
 		}
 		if err := s.node.Credentials.CheckRevocation(peer); err != nil {
 			return connect.NewError(connect.CodePermissionDenied, err)
+		}
+		if delay > 0 {
+			_ = backoff.Sleep(ctx, delay) // The next iteration ends with ctx.
+			continue
 		}
 		if registry := response.GetDesiredState().GetRegistry(); registry != nil {
 			if registrydelta.IsSupported(request.GetBinary().GetClusterVersion()) {

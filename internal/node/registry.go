@@ -1,9 +1,13 @@
 package node
 
 import (
+	"math/rand/v2"
+	"time"
+
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -22,11 +26,18 @@ func (n *Node) ListControls() []core.Member {
 }
 
 // CallControl runs call with a client that has its own dialer, so that no idle connection to the control nodes remains.
+// Thousands of nodes call at once when a fleet starts, so the client first asks one random control node, and retries slowly.
 func (n *Node) CallControl(call func(*client.Client) error) error {
 	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
 	if err != nil {
 		return err
 	}
 	defer dialer.Close()
-	return call(client.New(dialer, n.ListControls()))
+	controls := n.ListControls()
+	control := client.New(dialer, controls)
+	control.Retry = backoff.Backoff{Min: time.Second, Max: 2 * time.Second}
+	if len(controls) > 0 {
+		control.SetPreferred(controls[rand.IntN(len(controls))].Name)
+	}
+	return call(control)
 }

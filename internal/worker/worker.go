@@ -53,6 +53,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 
 	parts := assembleWorker(self, config, newEngine(self, config.Engine, dependencies), versions, epochs, cmp.Or[disk.FS](dependencies.FS, disk.System{}))
 	self.Server.HandleProtocol(streamlink.Protocol, []core.Role{core.RoleRouter}, parts.links.serveRouter)
+	registerVoter(self)
 	self.SetReadiness(func() error {
 		return cmp.Or(parts.desired.getDivergence(), checkReadiness(parts.routers.getStatus(), parts.desired.getLatest()))
 	})
@@ -72,7 +73,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group.Go(func() error { return versions.RunScrubLoop(serveCtx, config.ScrubInterval) })
 	group.Go(func() error { parts.reconciler.run(serveCtx); return nil })
 	group.Go(func() error {
-		parts.desired.pollControl(serveCtx, parts.routers.getSilence, control.GetDesiredState)
+		parts.desired.pollControl(serveCtx, parts.routers.getSilence, control.PollDesiredState)
 		return nil
 	})
 

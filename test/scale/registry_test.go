@@ -1,4 +1,4 @@
-// Package scale_test measures one real site in a registry of the size of a large fleet.
+// Package scale_test measures large fleets, or one real site in the registry of one.
 package scale_test
 
 import (
@@ -42,6 +42,7 @@ type site struct {
 	*testing.B
 	executable, directory, absentAddress string
 	control                              *client.Client
+	startedAt                            time.Time
 }
 
 // phase makes one change each second.
@@ -78,14 +79,20 @@ func BenchmarkRegistryChanges(b *testing.B) {
 	require.NoError(b, err, "%s", output)
 }
 
-func startSite(b *testing.B) *site {
+// startLab returns once the lab accepts commands.
+func startLab(b *testing.B, topology string, timeout time.Duration) *site {
 	s := &site{B: b, executable: *executablePath, directory: b.TempDir(), absentAddress: nodetest.ReserveAddresses(b, 1)[0]}
 	if s.executable == "" {
 		s.executable = labtest.BuildExecutable(b)
 	}
-	topology := fmt.Sprintf(`{sites: [{name: site1, workers: %d, routers: %d}], slots: 256, controls: 3}`, *workerCount, *routerCount)
+	s.startedAt = time.Now()
 	s.startCommand("lab", "up", "--dir", filepath.Join(s.directory, "lab"), "--config", s.writeFile("topology.yaml", topology))
-	require.Eventually(b, func() bool { _, err := os.Stat(s.getClusterPath()); return err == nil }, labtest.Timeout, 100*time.Millisecond)
+	require.Eventually(b, func() bool { _, err := os.Stat(s.getClusterPath()); return err == nil }, timeout, 100*time.Millisecond)
+	return s
+}
+
+func startSite(b *testing.B) *site {
+	s := startLab(b, fmt.Sprintf(`{sites: [{name: site1, workers: %d, routers: %d}], slots: 256, controls: 3}`, *workerCount, *routerCount), labtest.Timeout)
 	cluster, err := clusterfile.Load(s.getClusterPath())
 	require.NoError(b, err)
 	dialer, err := cluster.NewDialer()

@@ -86,7 +86,7 @@ func (c Config) getSlowSaveDuration() time.Duration {
 // The other members have replaced such a leader by then.
 func (c Config) getBlockedDuration() time.Duration { return 4 * c.ElectionTimeout }
 
-// getLinkTimeout bounds a handshake, and the silence of a connection.
+// getLinkTimeout bounds the opening of a TCP connection, and its silence.
 func (c Config) getLinkTimeout() time.Duration { return c.ElectionTimeout * 3 / 2 }
 
 func countTicks(duration time.Duration) int { return int(duration / TickInterval) }

@@ -120,9 +120,7 @@ func (n *network) listCandidates(control core.Member) []core.Member {
 
 func (n *network) dialControl(ctx context.Context, control core.Member) (connection *transport.Conn, err error) {
 	for _, candidate := range n.listCandidates(control) {
-		dialContext, cancel := context.WithTimeout(ctx, n.config.getLinkTimeout())
-		connection, err = n.dialer.Dial(dialContext, candidate, protocolName)
-		cancel()
+		connection, err = n.dialer.DialWithConnectTimeout(ctx, candidate, n.config.getLinkTimeout(), protocolName)
 		if err == nil {
 			n.connectedControls.Store(control.Name, candidate)
 			break

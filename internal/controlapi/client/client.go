@@ -42,6 +42,8 @@ type Client struct {
 	GetEpochRecord func() *controlv1.EpochRecord
 	// OnRecovery, if set before the first call, is called whenever a watch finds the group in recovery, or with a state that may lack earlier entries. It must not block.
 	OnRecovery func()
+	// Retry spaces the attempts of a call while the group is unavailable. It may be changed before the first call.
+	Retry backoff.Backoff
 
 	dialer       *transport.Dialer
 	controlAdded wakeup.Signal
@@ -54,12 +56,17 @@ type Client struct {
 	// unresponsive is the last preferred node that another one responded before.
 	unresponsive   core.NodeName
 	unresponsiveAt time.Time
+	// pendingRenewalCounts is keyed by the base URL of a control node.
+	pendingRenewalCounts map[string]int
 }
 
 // New returns a Client that contacts controls. WatchDesiredState and
 // GetDesiredState replace them with the registered control nodes.
 func New(dialer *transport.Dialer, controls []core.Member) *Client {
-	return &Client{dialer: dialer, controlAdded: wakeup.NewSignal(), configured: controls, controls: controls}
+	return &Client{
+		Retry:  backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond},
+		dialer: dialer, controlAdded: wakeup.NewSignal(), configured: controls, controls: controls, pendingRenewalCounts: map[string]int{},
+	}
 }
 
 // Dialer returns the client's dialer, for calls to other nodes with the same credential.
@@ -180,7 +187,7 @@ func callHedged[Response any](ctx context.Context, client *Client, serverWait, t
 
 // callWithRetry repeats callHedged while the group is unavailable, for up to retryTimeout.
 func callWithRetry[Response any](ctx context.Context, client *Client, serverWait time.Duration, call unaryCall[Response]) (*Response, error) {
-	retry := backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}
+	retry := client.Retry
 	for start := time.Now(); ; {
 		response, err := callHedged(ctx, client, serverWait, attemptTimeout, call)
 		if !errors.Is(err, ErrUnavailable) || time.Since(start) >= retryTimeout {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -47,20 +48,26 @@ func (c *Client) GetLatestDesiredState(ctx context.Context) (*controlv1.DesiredS
 	if err != nil {
 		return nil, err
 	}
-	return c.waitForDesiredState(ctx, status.GetChangeIndex())
+	return c.waitForDesiredState(ctx, status.GetChangeIndex(), 0)
 }
 
 // GetDesiredState returns the state of the first control node that responds. It
 // can be older than one that the caller has seen.
 func (c *Client) GetDesiredState(ctx context.Context) (*controlv1.DesiredState, error) {
-	return c.waitForDesiredState(ctx, 0)
+	return c.waitForDesiredState(ctx, 0, 0)
 }
 
-func (c *Client) waitForDesiredState(ctx context.Context, minLogIndex uint64) (*controlv1.DesiredState, error) {
+// PollDesiredState is GetDesiredState for thousands of callers. Every control node gets the epoch record, but they
+// answer in turns, in a random order, so that normally only one sends its registry.
+func (c *Client) PollDesiredState(ctx context.Context) (*controlv1.DesiredState, error) {
+	return c.waitForDesiredState(ctx, 0, hedgeDelay)
+}
+
+func (c *Client) waitForDesiredState(ctx context.Context, minLogIndex uint64, answerSpacing time.Duration) (*controlv1.DesiredState, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	var desired *controlv1.DesiredState
-	c.WatchControls(ctx, func(update *controlv1.WatchResponse) {
+	c.watchControls(ctx, answerSpacing, func(update *controlv1.WatchResponse) {
 		if state := update.GetDesiredState(); state != nil && state.GetLogIndex() >= minLogIndex {
 			desired = controlapi.MergeDesiredState(desired, state)
 			cancel()
@@ -75,6 +82,11 @@ func (c *Client) waitForDesiredState(ctx context.Context, minLogIndex uint64) (*
 // WatchControls keeps a stream open to every control node until ctx ends, so
 // that no failure delays a change. It calls onUpdate on the caller's goroutine.
 func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.WatchResponse)) {
+	c.watchControls(ctx, 0, onUpdate)
+}
+
+// watchControls has each control node delay its first message by another multiple of answerSpacing.
+func (c *Client) watchControls(ctx context.Context, answerSpacing time.Duration, onUpdate func(*controlv1.WatchResponse)) {
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	updates := make(chan *controlv1.WatchResponse)
@@ -88,11 +100,11 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 				delete(cancelStreams, control)
 			}
 		}
-		for _, control := range controls {
-			if cancelStreams[control] == nil {
+		for turn, index := range rand.Perm(len(controls)) {
+			if control := controls[index]; cancelStreams[control] == nil {
 				streamContext, cancelStream := context.WithCancel(ctx)
 				cancelStreams[control] = cancelStream
-				streams.Go(func() { c.watchControl(streamContext, control, updates) })
+				streams.Go(func() { c.watchControl(streamContext, control, time.Duration(turn)*answerSpacing, updates) })
 			}
 		}
 		select {
@@ -115,13 +127,13 @@ func (c *Client) WatchControls(ctx context.Context, onUpdate func(*controlv1.Wat
 }
 
 // watchControl sends control's messages, registry included, to updates. It reconnects until ctx ends.
-func (c *Client) watchControl(ctx context.Context, control core.Member, updates chan<- *controlv1.WatchResponse) {
+func (c *Client) watchControl(ctx context.Context, control core.Member, answerDelay time.Duration, updates chan<- *controlv1.WatchResponse) {
 	service := controlv1connect.NewNodeServiceClient(c.dialer.HTTPClient(control))
 	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
 	for ; ctx.Err() == nil; _ = retry.Wait(ctx) {
 		// Each stream begins with a registry, because the node may have returned with another history.
 		var registry *controlv1.Registry
-		request := &controlv1.WatchRequest{Binary: controlapi.EncodeBinary(core.GetBinary())}
+		request := &controlv1.WatchRequest{Binary: controlapi.EncodeBinary(core.GetBinary()), AnswerDelayMilliseconds: uint32(answerDelay.Milliseconds())}
 		if c.GetEpochRecord != nil {
 			request.EpochRecord = c.GetEpochRecord()
 		}

@@ -620,9 +620,11 @@ type WatchRequest struct {
 	RegistryIndex uint64  `protobuf:"varint,1,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	Binary        *Binary `protobuf:"bytes,15,opt,name=binary,proto3" json:"binary,omitempty"`
 	// The record on the disk of a worker that no router reports.
-	EpochRecord   *EpochRecord `protobuf:"bytes,20,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochRecord *EpochRecord `protobuf:"bytes,20,opt,name=epoch_record,json=epochRecord,proto3" json:"epoch_record,omitempty"`
+	// The control node records the request at once, and waits this long before its first message.
+	AnswerDelayMilliseconds uint32 `protobuf:"varint,180,opt,name=answer_delay_milliseconds,json=answerDelayMilliseconds,proto3" json:"answer_delay_milliseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -674,6 +676,13 @@ func (x *WatchRequest) GetEpochRecord() *EpochRecord {
 		return x.EpochRecord
 	}
 	return nil
+}
+
+func (x *WatchRequest) GetAnswerDelayMilliseconds() uint32 {
+	if x != nil {
+		return x.AnswerDelayMilliseconds
+	}
+	return 0
 }
 
 type WatchResponse struct {
@@ -1093,11 +1102,12 @@ const file_gulmora_control_v1_node_service_proto_rawDesc = "" +
 	"\x0fprevious_expiry\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0epreviousExpiry\x128\n" +
 	"\n" +
 	"not_before\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tnotBefore\x12>\n" +
-	"\rpause_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\xad\x01\n" +
+	"\rpause_timeout\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\fpauseTimeout\"\xea\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x122\n" +
 	"\x06binary\x18\x0f \x01(\v2\x1a.gulmora.control.v1.BinaryR\x06binary\x12B\n" +
-	"\fepoch_record\x18\x14 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\"\xb0\x01\n" +
+	"\fepoch_record\x18\x14 \x01(\v2\x1f.gulmora.control.v1.EpochRecordR\vepochRecord\x12;\n" +
+	"\x19answer_delay_milliseconds\x18\xb4\x01 \x01(\rR\x17answerDelayMilliseconds\"\xb0\x01\n" +
 	"\rWatchResponse\x12E\n" +
 	"\rdesired_state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +

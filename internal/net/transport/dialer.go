@@ -44,9 +44,10 @@ type Conn struct {
 
 // Dialer opens connections to members. It is safe for concurrent use.
 type Dialer struct {
-	credentials *pki.Credentials
-	network     Network
-	addressMap  *reload.Value[map[string]string] // Nil without an AddressMapFile.
+	credentials         *pki.Credentials
+	network             Network
+	addressMap          *reload.Value[map[string]string] // Nil without an AddressMapFile.
+	streamingHandshakes handshakeLimiter
 
 	mutex       sync.Mutex
 	httpClients map[core.Member]*http.Client
@@ -58,7 +59,7 @@ func NewDialer(credentials *pki.Credentials, config NetworkConfig) (*Dialer, err
 	if err != nil {
 		return nil, err
 	}
-	dialer := &Dialer{credentials: credentials, network: network, httpClients: map[core.Member]*http.Client{}}
+	dialer := &Dialer{credentials: credentials, network: network, streamingHandshakes: newHandshakeLimiter(), httpClients: map[core.Member]*http.Client{}}
 	if config.AddressMapFile != "" {
 		if dialer.addressMap, err = reload.Open(parseAddressMap, config.AddressMapFile); err != nil {
 			return nil, fmt.Errorf("network.address_map_file: %w", err)
@@ -76,21 +77,54 @@ func parseAddressMap(contents [][]byte) (map[string]string, error) {
 // Dial connects to member with one of the ALPN protocols, and checks that the
 // peer's certificate has member's name and role, and is not revoked. ctx bounds only the handshake.
 func (d *Dialer) Dial(ctx context.Context, member core.Member, protocols ...string) (*Conn, error) {
-	return d.dialMember(ctx, member, protocols, wrapSocket)
+	return d.DialWithConnectTimeout(ctx, member, connectTimeout, protocols...)
+}
+
+// DialWithConnectTimeout is Dial with a timeout for TCP alone. A peer that has accepted the connection is at most slow, and another handshake would make it slower.
+func (d *Dialer) DialWithConnectTimeout(ctx context.Context, member core.Member, timeout time.Duration, protocols ...string) (*Conn, error) {
+	socket, err := d.connect(ctx, member, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return d.runHandshake(ctx, member, socket, wrapSocket(socket), protocols)
 }
 
 // DialStreaming is Dial for a protocol whose messages are small and frequent. To another
 // site, a write waits while maxUnsentBytes are unsent, so the caller can still discard a backlog.
+// A caller may dial hundreds of members at once, whose handshakes take turns.
 func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol string) (*Conn, error) {
-	return d.dialMember(ctx, member, []string{protocol}, func(socket net.Conn) net.Conn {
-		if member.Site != d.credentials.Identity().Site {
-			limitUnsentBytes(socket)
-		}
-		return rawsocket.Wrap(socket)
-	})
+	socket, err := d.connect(ctx, member, connectTimeout)
+	if err != nil {
+		return nil, err
+	}
+	release, err := d.streamingHandshakes.acquireSlot(ctx)
+	if err != nil {
+		_ = socket.Close()
+		return nil, newDialError(member, err)
+	}
+	defer release()
+	if member.Site != d.credentials.Identity().Site {
+		limitUnsentBytes(socket)
+	}
+	return d.runHandshake(ctx, member, socket, rawsocket.Wrap(socket), []string{protocol})
 }
 
-func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocols []string, wrap func(net.Conn) net.Conn) (*Conn, error) {
+func newDialError(member core.Member, cause error) error {
+	return fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, cause)
+}
+
+func (d *Dialer) connect(ctx context.Context, member core.Member, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	socket, err := d.network.Dial(ctx, d.mapAddress(member.Address))
+	if err != nil {
+		return nil, newDialError(member, err)
+	}
+	return socket, nil
+}
+
+// runHandshake runs TLS over wrapped, which is socket or its wrapper. It closes socket after an error.
+func (d *Dialer) runHandshake(ctx context.Context, member core.Member, socket, wrapped net.Conn, protocols []string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	var peer pki.Identity
@@ -104,32 +138,18 @@ func (d *Dialer) dialMember(ctx context.Context, member core.Member, protocols [
 		}
 		return nil
 	}
-	connection, socket, err := d.dialTLS(ctx, d.mapAddress(member.Address), config, wrap)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, err)
+	connection := tls.Client(wrapped, config)
+	err := connection.HandshakeContext(ctx)
+	if err == nil {
+		d.credentials.CloseOnRevocation(connection, peer)
+		err = d.credentials.CheckRevocation(peer)
 	}
-	d.credentials.CloseOnRevocation(connection, peer)
-	if err := d.credentials.CheckRevocation(peer); err != nil {
+	if err != nil {
 		_ = socket.Close()
-		return nil, fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, err)
+		return nil, newDialError(member, err)
 	}
 	selectCongestionControl(socket, d.credentials.Identity(), peer)
 	return &Conn{Conn: connection, Peer: peer, Protocol: connection.ConnectionState().NegotiatedProtocol}, nil
-}
-
-func (d *Dialer) dialTLS(ctx context.Context, address string, config *tls.Config, wrap func(net.Conn) net.Conn) (*tls.Conn, net.Conn, error) {
-	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	socket, err := d.network.Dial(connectContext, address)
-	if err != nil {
-		return nil, nil, err
-	}
-	connection := tls.Client(wrap(socket), config)
-	if err := connection.HandshakeContext(ctx); err != nil {
-		_ = socket.Close()
-		return nil, nil, err
-	}
-	return connection, socket, nil
 }
 
 func (d *Dialer) mapAddress(advertised string) string {
@@ -149,8 +169,10 @@ func (d *Dialer) HTTPClient(member core.Member) (*http.Client, string) {
 	if !ok {
 		client = &http.Client{Transport: &http.Transport{
 			ForceAttemptHTTP2: true,
-			IdleConnTimeout:   idleTimeout,
-			HTTP2:             &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+			// Each request would otherwise begin a handshake of its own while a slow one is pending. A full HTTP/2 connection does not count.
+			MaxConnsPerHost: 1,
+			IdleConnTimeout: idleTimeout,
+			HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
 			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				connection, err := d.Dial(ctx, member, protocolHTTP2)
 				if err != nil {

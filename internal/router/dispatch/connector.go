@@ -12,21 +12,24 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
 const (
-	dialTimeout       = 4 * time.Second
 	minReconnectDelay = 50 * time.Millisecond
 	maxReconnectDelay = time.Second
 	// peerSilenceTimeout allows for one retransmission at a round trip of 250 ms.
 	peerSilenceTimeout = 1250 * time.Millisecond
 )
 
-// connector keeps a link open to each worker of this site and to each router of the others.
+// connector keeps a link open to each worker of this site and to the routers of spill.ListPeers.
 type connector struct {
 	*services
+	name    core.NodeName
 	flusher *flusher
 	dialer  *transport.Dialer
+	// unreachablePeers has each peer whose first link has failed, until that link has opened again or is no longer needed.
+	unreachablePeers lockedSet[core.Member]
 }
 
 // run runs one maintainConnection for each needed link.
@@ -58,16 +61,20 @@ func (c *connector) run(ctx context.Context) {
 }
 
 func (c *connector) listNeededLinks() map[linkKey]bool {
-	keys := map[linkKey]bool{}
-	for _, member := range controlapi.ListMembers(c.scheduler.getDesiredState().GetRegistry(), core.RoleWorker, core.RoleRouter) {
-		if isLocal := member.Site == c.site; isLocal == (member.Role == core.RoleWorker) {
+	registry, keys := c.scheduler.getDesiredState().GetRegistry(), map[linkKey]bool{}
+	for _, member := range controlapi.ListMembers(registry, core.RoleWorker) {
+		if member.Site == c.site {
 			member.SlotCount = 0 // A change of registered slots must not close the link.
 			keys[linkKey{member: member}] = true
 		}
 	}
+	routers := controlapi.ListMembers(registry, core.RoleRouter)
+	peers := spill.ListPeers(routers, c.name, c.site, func(router core.Member) bool {
+		return !c.unreachablePeers.hasElement(router) && !controlapi.IsDrained(registry, controlapi.FindMember(registry, router.Name))
+	})
 	c.scheduler.mutex.Lock()
 	defer c.scheduler.mutex.Unlock()
-	c.scheduler.peers.addFurtherLinks(keys)
+	c.scheduler.peers.addLinks(keys, peers, routers)
 	return keys
 }
 
@@ -79,10 +86,9 @@ func (c *connector) maintainConnection(ctx context.Context, key linkKey) {
 	logger := c.logger.With("upstream", member.Name)
 	reconnection := backoff.Backoff{Min: minReconnectDelay, Max: maxReconnectDelay}
 	for isFirstAttempt := true; ctx.Err() == nil; isFirstAttempt = false {
-		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := c.dialer.DialStreaming(dialContext, member, protocol)
-		cancel()
+		conn, err := c.dialer.DialStreaming(ctx, member, protocol)
 		if err == nil {
+			c.recordReachability(key, true)
 			connectedAt := time.Now()
 			logger.Info("upstream connected")
 			err = c.runLink(ctx, key, conn)
@@ -93,8 +99,22 @@ func (c *connector) maintainConnection(ctx context.Context, key linkKey) {
 		if (conn != nil || isFirstAttempt) && ctx.Err() == nil {
 			logger.Warn("upstream unavailable", "error", err)
 		}
+		c.recordReachability(key, false)
 		_ = reconnection.Wait(ctx)
 	}
+	c.recordReachability(key, true)
+}
+
+func (c *connector) recordReachability(key linkKey, isReachable bool) {
+	switch {
+	case key.member.Role != core.RoleRouter || key.index != 0 || isReachable != c.unreachablePeers.hasElement(key.member):
+		return
+	case isReachable:
+		c.unreachablePeers.removeElement(key.member)
+	default:
+		c.unreachablePeers.addElement(key.member)
+	}
+	c.scheduler.peers.linksChanged.Notify()
 }
 
 func (c *connector) runLink(ctx context.Context, key linkKey, conn net.Conn) error {

@@ -41,7 +41,7 @@ type Dispatcher struct {
 func New(router *node.Node, config Config, lease Lease, requestMemory *memorybudget.Budget, isSaturated func() bool) *Dispatcher {
 	dispatcher := newDispatcher(config, router.Identity.Site, lease, router.Logger, router.Metrics)
 	dispatcher.requestMemory, dispatcher.isSaturated = requestMemory, isSaturated
-	dispatcher.connector.dialer = router.Dialer
+	dispatcher.connector.name, dispatcher.connector.dialer = router.Identity.Name, router.Dialer
 	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.spillServer.serveConnection)
 	return dispatcher
 }

@@ -181,17 +181,18 @@ type linkKey struct {
 	index  int
 }
 
-// addFurtherLinks adds the needed and the busy links of each peer whose first link is in keys.
-func (p *peerPool) addFurtherLinks(keys map[linkKey]bool) {
+// addLinks adds to keys the links that selected need, and those to any of registered that have streams. It retires the other peers.
+func (p *peerPool) addLinks(keys map[linkKey]bool, selected, registered []core.Member) {
+	for _, member := range selected {
+		keys[linkKey{member: member}] = true
+	}
 	for _, listed := range p.members {
-		if !keys[linkKey{member: listed.member}] {
-			continue
-		}
+		listed.path.IsRetired = !keys[linkKey{member: listed.member}]
 		for index := range listed.path.CountNeededLinks() {
 			keys[linkKey{listed.member, index}] = true
 		}
 		for _, connected := range listed.path.ListLinks() {
-			if !connected.IsUnused() {
+			if !connected.IsUnused() && slices.Contains(registered, listed.member) {
 				keys[linkKey{listed.member, connected.Index}] = true
 			}
 		}

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -237,17 +236,10 @@ func (r *workerReceiver) HandleBatchEnd() {
 	r.receiver.HandleBatchEnd()
 }
 
-// HandleSuspects implements streamlink.Receiver. It passes the worker's own updates on to the other sites.
+// HandleSuspects implements streamlink.Receiver. It passes them on to the other sites, of whose routers each one of this site reaches only some.
 func (r *workerReceiver) HandleSuspects(updates *workerv1.SuspectUpdates) {
 	r.receiver.HandleSuspects(updates)
-	if slices.ContainsFunc(updates.GetUpdates(), isFromWorker) {
-		r.services.scheduler.sendSuspectsToPeers(updates)
-	}
-}
-
-func isFromWorker(update *workerv1.SuspectUpdate) bool {
-	kind := update.GetKind()
-	return kind == workerv1.SuspectUpdate_KIND_STALLED || kind == workerv1.SuspectUpdate_KIND_RECOVERED || kind == workerv1.SuspectUpdate_KIND_HUNG
+	r.services.scheduler.sendSuspectsToPeers(updates)
 }
 
 // peerReceiver is the streamlink.Receiver of a peer's link.

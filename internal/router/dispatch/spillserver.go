@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,12 +33,22 @@ const spillLinger = 500 * time.Millisecond
 // maxEvictedStreamCount bounds the stream IDs in one answer to a probe.
 const maxEvictedStreamCount = 128
 
+// maxOfferAge bounds how often probes scan the workers under the scheduler's mutex. It is small beside a round trip between sites.
+const maxOfferAge = 10 * time.Millisecond
+
 // spillServer serves the routers of other sites.
 type spillServer struct {
 	*services
 	sessions lockedSet[*spillSession]
 	// announced belongs to the caller of announceOffer.
 	announced spill.Offer
+	// recent is nil before the first sample.
+	recent atomic.Pointer[sampledOffer]
+}
+
+type sampledOffer struct {
+	spill.Offer
+	sampledAt time.Time
 }
 
 func (s *spillServer) serveConnection(ctx context.Context, conn *transport.Conn) {
@@ -49,7 +60,7 @@ func (s *spillServer) serveConnection(ctx context.Context, conn *transport.Conn)
 func (s *spillServer) newSession(conn net.Conn) *spillSession {
 	link := streamlink.NewSession(conn)
 	link.PermitBacklog()
-	return &spillSession{services: s.services, link: link, streams: map[streamlink.StreamID]*Stream{}}
+	return &spillSession{services: s.services, server: s, link: link, streams: map[streamlink.StreamID]*Stream{}}
 }
 
 func (s *spillServer) runSession(ctx context.Context, session *spillSession) error {
@@ -77,9 +88,22 @@ func sampleOffer(router *services) spill.Offer {
 	return offer
 }
 
+func (s *spillServer) refreshOffer() spill.Offer {
+	sampled := &sampledOffer{sampledAt: time.Now(), Offer: sampleOffer(s.services)}
+	s.recent.Store(sampled)
+	return sampled.Offer
+}
+
+func (s *spillServer) getRecentOffer() spill.Offer {
+	if recent := s.recent.Load(); recent != nil && time.Since(recent.sampledAt) < maxOfferAge {
+		return recent.Offer
+	}
+	return s.refreshOffer()
+}
+
 // announceOffer tells every peer of a large change, without waiting for its next probe.
 func (s *spillServer) announceOffer() {
-	offer := sampleOffer(s.services)
+	offer := s.refreshOffer()
 	if offer.IsSimilar(s.announced) {
 		return
 	}
@@ -108,6 +132,7 @@ func (s *spillServer) waitForDelivery(ctx context.Context) {
 // spillSession serves the streams of one router of another site.
 type spillSession struct {
 	services *services
+	server   *spillServer
 	link     *streamlink.Session
 
 	mutex     sync.Mutex
@@ -153,7 +178,7 @@ func (s *spillSession) HandleState(encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode probe: %w", err)
 	}
-	capacity := sampleOffer(s.services).EncodeCapacity()
+	capacity := s.server.getRecentOffer().EncodeCapacity()
 	capacity.AnswersProbe = true
 	s.mutex.Lock()
 	capacity.EvictedStreamIds, s.evictedIDs = s.evictedIDs, nil

@@ -103,7 +103,7 @@ func (l *Link[C]) ListEvictedStreams() []uint64 { return l.evictedStreamIDs }
 // HasDelivered reports whether a probe has confirmed that the router has the request of sentAt.
 func (l *Link[C]) HasDelivered(sentAt time.Time) bool { return l.answeredProbeSentAt.After(sentAt) }
 
-func (l *Link[C]) isSurplus() bool { return l.Index >= l.path.demand.countLinks() }
+func (l *Link[C]) isSurplus() bool { return l.Index >= l.path.CountNeededLinks() }
 
 // IsUnused reports whether the connection can close.
 func (l *Link[C]) IsUnused() bool { return l.isSurplus() && l.Connection.CountStreams() == 0 }

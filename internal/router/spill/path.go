@@ -37,6 +37,8 @@ const (
 type Path[C Connection] struct {
 	// IsDrained withdraws the router's offer.
 	IsDrained bool
+	// IsRetired means that ListPeers no longer has the router. It gets no request, so that its links can close.
+	IsRetired bool
 
 	links    []*Link[C]
 	demand   linkDemand
@@ -69,8 +71,17 @@ func (p *Path[C]) RemoveLink(removed *Link[C]) {
 // ListLinks returns the links, oldest first. The result is valid until the next AddLink or RemoveLink.
 func (p *Path[C]) ListLinks() []*Link[C] { return p.links }
 
-// CountNeededLinks returns the number of connections that should take requests, at least 1.
-func (p *Path[C]) CountNeededLinks() int { return p.demand.countLinks() }
+// CountNeededLinks returns the number of connections that should take requests, at least 1 unless the path is retired.
+func (p *Path[C]) CountNeededLinks() int {
+	if p.IsRetired {
+		return 0
+	}
+	return p.demand.countLinks()
+}
+
+func (p *Path[C]) takesRequests(now time.Time) bool {
+	return !p.IsDrained && !p.IsRetired && !p.isSilent(now)
+}
 
 // GetState returns the path's condition at now.
 func (p *Path[C]) GetState(now time.Time) PathState {
@@ -138,7 +149,7 @@ func (p *Path[C]) countStreams() (streamCount int) {
 // this router has added since. isOffered is false if the router cannot serve digest.
 func (p *Path[C]) GetSpareSlots(now time.Time, digest core.Digest, purpose Purpose) (slotCount int, isOffered bool) {
 	offeredCount, isOffered := findOfferedSlots(p.capacity, digest, purpose)
-	if !isOffered || p.IsDrained || p.isSilent(now) {
+	if !isOffered || !p.takesRequests(now) {
 		return 0, false
 	}
 	return int(offeredCount) - max(p.countStreams()-p.reportedStreamCount, 0), true
@@ -146,7 +157,7 @@ func (p *Path[C]) GetSpareSlots(now time.Time, digest core.Digest, purpose Purpo
 
 // ListVersions returns the versions for which the router takes new requests.
 func (p *Path[C]) ListVersions(now time.Time) (digests []core.Digest) {
-	if p.IsDrained || p.isSilent(now) {
+	if !p.takesRequests(now) {
 		return nil
 	}
 	for _, version := range p.capacity.GetVersions() {
@@ -160,5 +171,5 @@ func (p *Path[C]) ListVersions(now time.Time) (digests []core.Digest) {
 // CanRelay reports whether the router can pass requests for digest on to a third site.
 func (p *Path[C]) CanRelay(now time.Time, digest core.Digest) bool {
 	isListed := slices.ContainsFunc(p.capacity.GetRelayedDigests(), func(listed []byte) bool { return slices.Equal(listed, digest[:]) })
-	return isListed && !p.IsDrained && !p.isSilent(now)
+	return isListed && p.takesRequests(now)
 }

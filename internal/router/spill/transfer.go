@@ -41,7 +41,7 @@ func (p *Path[C]) findQueue(digest core.Digest) *routerv1.VersionQueue {
 func (p *Path[C]) GetTransferGain(now time.Time, digest core.Digest, waitDuration time.Duration) time.Duration {
 	queue := p.findQueue(digest)
 	gain := waitDuration - time.Duration(queue.GetWaitMilliseconds())*time.Millisecond
-	if queue.GetSlotCount() == 0 || p.IsDrained || now.Before(p.nextTransferAt) || gain < minTransferGain+p.minRoundTrip {
+	if queue.GetSlotCount() == 0 || p.IsDrained || p.IsRetired || now.Before(p.nextTransferAt) || gain < minTransferGain+p.minRoundTrip {
 		return 0
 	}
 	return gain

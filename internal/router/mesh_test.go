@@ -1,0 +1,91 @@
+package router_test
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/router/routertest"
+)
+
+// addRouters adds five routers to each of two sites, and returns once each has links to exactly two. They are in the order of their rings.
+func (f *testFleet) addRouters() (east, west []*testRouter) {
+	for site, routers := range map[core.SiteName]*[]*testRouter{"east": &east, "west": &west} {
+		for range 5 {
+			*routers = append(*routers, f.startRouter(site))
+		}
+		slices.SortFunc(*routers, func(a, b *testRouter) int { return cmp.Compare(a.node.Identity.Name, b.node.Identity.Name) })
+	}
+	time.Sleep(10 * time.Second)
+	for _, started := range append(east, west...) {
+		started.waitForMetric("connected_peers", 2)
+	}
+	return east, west
+}
+
+func TestRouterSpillsThroughOtherPeersOnceItsOwnHaveStopped(t *testing.T) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
+		fleet.addWorker("west", 4)
+		east, west := fleet.addRouters()
+		for _, stopped := range west[:4] {
+			stopped.stop()
+		}
+		for _, source := range east {
+			source.waitForMetric("spill_targets", 1)
+			stream, response := fleet.openStream(source)
+			response.requireLabel("1", "v1", "west")
+			finishStream(stream, response)
+		}
+	})
+}
+
+func TestReplacementPeerKeepsItsStreamsAndThenCloses(t *testing.T) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
+		fleet.addWorker("west", 4)
+		east, west := fleet.addRouters()
+		drainFirstPeers := func(isDrained bool) {
+			fleet.control.UpdateRegistry(func(registry *controlv1.Registry) {
+				for _, member := range registry.GetMembers() {
+					if name := core.NodeName(member.GetName()); name == west[0].node.Identity.Name || name == west[1].node.Identity.Name {
+						member.Drained = isDrained
+					}
+				}
+			})
+			time.Sleep(5 * time.Second)
+		}
+		drainFirstPeers(true)
+		east[0].waitForMetric("connected_peers", 4)
+		stream, response := fleet.openStream(east[0])
+		drainFirstPeers(false)
+		east[0].waitForMetric("connected_peers", 3)
+		finishStream(stream, response)
+		east[0].waitForMetric("connected_peers", 2)
+	})
+}
+
+func TestQuarantineReachesRoutersThatHaveNoLinkToItsSource(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		for range 3 {
+			fleet.addWorker("east", 4)
+			fleet.addWorker("west", 4)
+		}
+		east, west := fleet.addRouters()
+		var crashCount atomic.Uint64
+		fleet.serveStreams(func(stream *routertest.Stream) {
+			stream.End(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: crashCount.Add(1)})
+		})
+		for _, target := range append(east[:1], west...) {
+			target.sendChat(unstreamedChat).requireRefusal(http.StatusBadRequest, "request_quarantined")
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 2, crashCount.Load())
+	})
+}
