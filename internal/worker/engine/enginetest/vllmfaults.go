@@ -31,6 +31,8 @@ type VLLMFaults struct{ directory string }
 //	DERIVED_TENSOR=python-float      the layer derives a float, which reloads refresh, and compilation makes a constant
 //	DERIVED_TENSOR=scratch           no fault: the layer has buffers that requests write
 //	PIECEWISE_COMPILATION=1          without --enforce-eager, vLLM compiles as on a GPU
+//	SLEEP=emulated                   with --enable-sleep-mode, a sleep frees the weights and the KV cache, as on a GPU
+//	SLEEP=ignored                    vLLM accepts that argument, and a sleep frees nothing
 //	STEP_SECONDS=0.05                the least duration of a scheduler step
 func GetSwappingVLLMServer(test testing.TB, environment ...string) (Server, VLLMFaults) {
 	server, faults := GetVLLMServer(test), VLLMFaults{test.TempDir()}
@@ -47,6 +49,7 @@ func GetSwappingVLLMServer(test testing.TB, environment ...string) (Server, VLLM
 // Inject applies a fault to the next swap of one process. name is "skip-k_proj", "permute-reload", or "fail-" or
 // "hang-" followed by a step: "before-reload", "halfway", "after-reload", "reset" or "probe".
 // "corrupt-start" applies to the next start instead, and negates one parameter. "infinite-start" makes one value infinite.
+// "corrupt-wake" and "fail-wake" apply to the next wake. "cache-template" lasts, and makes the API server keep the next template that it uses.
 func (f VLLMFaults) Inject(test testing.TB, name string) {
 	require.NoError(test, os.RemoveAll(filepath.Join(f.directory, "claimed")))
 	require.NoError(test, os.WriteFile(filepath.Join(f.directory, name), nil, 0o600))

@@ -46,7 +46,7 @@ type client struct {
 	defaults   serverDefaults
 	vocabulary vocabularyCache
 	plugin     pluginSupport
-	// cacheSalt is nil until the first swap, and then differs for each version.
+	// cacheSalt is nil until the first swap or sleep, and changes with each.
 	cacheSalt   atomic.Pointer[string]
 	healthPath  string
 	idleTimeout time.Duration

@@ -114,7 +114,7 @@ func (s *server) inspectTemplate(ctx context.Context) {
 	s.defaults.chatTemplate, s.defaults.hasTimeInTemplate = template, template == "" || templateTimePattern.MatchString(template)
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	inspection := &call{client: &s.client, request: &workerv1.Request{ResponseId: "inspection"}}
+	inspection := s.newInspectionCall()
 	s.defaults.textMarkers = inspection.fetchTextMarkers(ctx)
 	if inspection.fetchShowsEndToken(ctx, gjson.GetBytes(properties, "eos_token").Str) {
 		s.defaults.allowsContinuation = false

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
@@ -130,7 +129,9 @@ func newLimitServer(t *testing.T, defaultLimit int) *mockClient {
 		newFixedResponse(http.StatusBadRequest, message)(writer, request)
 	})
 	mock.model.Owner, mock.model.ContextLength = vllmOwner, contextLength
-	mock.inspectServer(t.Context(), Config{}, slog.New(slog.DiscardHandler))
+	var err error
+	mock.defaults, err = (&call{client: mock.client, request: &workerv1.Request{}}).fetchVLLMDefaults(t.Context())
+	require.NoError(t, err)
 	return mock
 }
 

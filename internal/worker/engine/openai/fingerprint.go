@@ -29,6 +29,9 @@ const (
 
 // TakeFingerprint implements engine.Fingerprinter.
 func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error) {
+	if s.model.Owner == sglangOwner {
+		return s.takeSGLangFingerprint(ctx)
+	}
 	// vLLM fails a request if a corrupt parameter makes a logprob NaN.
 	_, precedingError := s.computeLogprobs(ctx, precedingPromptLength, precedingDecodeCount)
 	if _, err := s.callExtension(ctx, "gulmora_observe"); err != nil {
@@ -54,16 +57,21 @@ func combineDigests(replies []rankReply, getDigest func(rankReply) string) []byt
 	return hash.Sum(nil)
 }
 
+func buildFingerprintPrompt(length int) []int {
+	prompt := make([]int, length)
+	for index := range prompt {
+		prompt[index] = (length + index*37) % fingerprintTokenLimit
+	}
+	return prompt
+}
+
 // computeLogprobs forces every token, so that a rounding error changes only its own logprob.
 // The prompt's first token has no logprob, and the prefill computes that of the first output token.
-func (s *server) computeLogprobs(ctx context.Context, promptLength, decodeCount int) (logprobs []float32, err error) {
-	prompt := make([]int, promptLength)
-	for index := range prompt {
-		prompt[index] = (promptLength + index*37) % fingerprintTokenLimit
-	}
+// No generation default may apply, because a reference keeps those of its start.
+func (s *server) computeLogprobs(ctx context.Context, promptLength, decodeCount int) ([]float32, error) {
 	body, err := json.Marshal(map[string]any{
-		"model": s.model.Name, "prompt": prompt, "echo": true, "logprobs": 0, "cache_salt": rand.Text(), "temperature": 0,
-		"max_tokens": 1 + decodeCount, "ignore_eos": true, "allowed_token_ids": []int{fingerprintTokenLimit - 1},
+		"model": s.model.Name, "prompt": buildFingerprintPrompt(promptLength), "echo": true, "logprobs": 0, "cache_salt": rand.Text(),
+		"temperature": 0, "repetition_penalty": 1, "max_tokens": 1 + decodeCount, "ignore_eos": true, "allowed_token_ids": []int{fingerprintTokenLimit - 1},
 	})
 	if err != nil {
 		return nil, err
@@ -72,13 +80,17 @@ func (s *server) computeLogprobs(ctx context.Context, promptLength, decodeCount 
 	if err != nil {
 		return nil, err
 	}
-	for _, value := range gjson.Get(response, "choices.0.logprobs.token_logprobs").Array() {
+	return extractLogprobs(gjson.Get(response, "choices.0.logprobs.token_logprobs"), promptLength+decodeCount)
+}
+
+func extractLogprobs(values gjson.Result, expectedCount int) (logprobs []float32, _ error) {
+	for _, value := range values.Array() {
 		if value.Type == gjson.Number {
 			logprobs = append(logprobs, float32(value.Num))
 		}
 	}
-	if expected := promptLength + decodeCount; len(logprobs) != expected {
-		return nil, fmt.Errorf("the engine returned %d logprobs, expected %d", len(logprobs), expected)
+	if len(logprobs) != expectedCount {
+		return nil, fmt.Errorf("the engine returned %d logprobs, expected %d", len(logprobs), expectedCount)
 	}
 	return logprobs, nil
 }

@@ -2,7 +2,6 @@ package openai
 
 import (
 	"context"
-	"log/slog"
 	"strings"
 	"time"
 
@@ -17,36 +16,70 @@ const inspectionTimeout = 2 * time.Minute
 // inspectServer records how the ready server treats requests. It must precede
 // the first request. A server that does not answer as expected still serves, but
 // its streams do not resume.
-func (c *client) inspectServer(ctx context.Context, config Config, logger *slog.Logger) {
-	engineDialect := dialects[c.model.Owner]
-	if engineDialect == nil {
+func (s *server) inspectServer(ctx context.Context) {
+	if s.model.Owner == vllmOwner {
+		s.inspectPlugin(ctx)
+	}
+	s.inspectDefaults(ctx)
+}
+
+func (s *server) newInspectionCall() *call {
+	return &call{client: &s.client, request: &workerv1.Request{ResponseId: "inspection"}}
+}
+
+func (s *server) inspectPlugin(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	switch s.plugin = s.newInspectionCall().detectPlugin(ctx); {
+	case !s.plugin.replays:
+		s.logger.Warn("the gulmora plugin does not work in this vLLM, so streams with tools or reasoning cannot resume or migrate")
+	case !s.plugin.replaysGrammars:
+		s.logger.Warn("the gulmora plugin cannot advance a grammar in this vLLM, so structured outputs cannot resume or migrate")
+	}
+	if !s.config.canSwap() {
 		return
+	}
+	if err := s.compareDefaults(ctx, vllmplugin.ModeCheckDefaults); err != nil {
+		s.logger.Warn("the gulmora plugin cannot check this vLLM's chat template and generation defaults, so a release that changes them restarts it", "error", err)
+	}
+}
+
+// inspectDefaults sets s.defaults. The server must have no instance.
+func (s *server) inspectDefaults(ctx context.Context) {
+	s.defaults = s.fetchDialectDefaults(ctx)
+	switch s.model.Owner {
+	case llamaOwner:
+		s.inspectTemplate(ctx)
+	case vllmOwner:
+		s.inspectReasoningParser()
+	}
+}
+
+func (s *server) fetchDialectDefaults(ctx context.Context) serverDefaults {
+	engineDialect := dialects[s.model.Owner]
+	if engineDialect == nil {
+		return serverDefaults{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	inspection := &call{client: c, request: &workerv1.Request{ResponseId: "inspection"}}
-	if c.model.Owner == vllmOwner {
-		if c.plugin = inspection.detectPlugin(ctx); !c.plugin.replays {
-			logger.Warn("the gulmora plugin does not work in this vLLM, so streams with tools or reasoning cannot resume or migrate")
-		}
-	}
+	inspection := s.newInspectionCall()
 	defaults, err := engineDialect.fetchDefaults(inspection, ctx)
 	if err != nil {
-		logger.Warn("the engine's default settings are unknown, so its streams cannot resume or migrate", "error", err)
-		return
+		s.logger.Warn("the engine's default settings are unknown, so its streams cannot resume or migrate", "error", err)
+		return serverDefaults{}
 	}
 	if !defaults.allowsContinuation {
-		logger.Warn("the engine has a default grammar, stop sequence or Mirostat, so its streams cannot resume or migrate")
+		s.logger.Warn("the engine has a default grammar, stop sequence or Mirostat, so its streams cannot resume or migrate")
 	}
-	if c.model.Owner == llamaOwner && config.hasReasoningBudget() {
+	if s.model.Owner == llamaOwner && s.config.hasReasoningBudget() {
 		defaults.forbidsChatContinuation = true
-		logger.Warn("the engine has a reasoning budget, so its chats cannot resume or migrate")
+		s.logger.Warn("the engine has a reasoning budget, so its chats cannot resume or migrate")
 	}
-	if c.model.Owner == llamaOwner && !inspection.fetchLlamaRoundsEqually(ctx) {
+	if s.model.Owner == llamaOwner && !inspection.fetchLlamaRoundsEqually(ctx) {
 		defaults.prefillRoundsDifferently = true
-		logger.Info("the engine rounds differently in prefill and in decoding, so its streams at temperature 0 do not migrate, and resume from their first token")
+		s.logger.Info("the engine rounds differently in prefill and in decoding, so its streams at temperature 0 do not migrate, and resume from their first token")
 	}
-	c.defaults = defaults
+	return defaults
 }
 
 // pluginSupport is what package vllmplugin can do in a server.

@@ -32,6 +32,7 @@ type instance struct {
 var (
 	_ health.Server    = (*instance)(nil)
 	_ engine.Swappable = (*instance)(nil)
+	_ engine.Sleepable = (*instance)(nil)
 )
 
 func newInstance(loaded *server, files *store.Snapshot) *instance {

@@ -1,7 +1,7 @@
 // Package openai runs an OpenAI-compatible server as a child process for each loaded
 // version. Separate processes keep one version's weights and KV cache out of
 // another's responses, and let old streams finish during a cutover. A drained
-// vLLM can swap to another version of its profile.
+// vLLM can swap to another version of its profile, and vLLM and SGLang can sleep.
 package openai
 
 import (
@@ -42,6 +42,7 @@ type Engine struct {
 	logger *slog.Logger
 
 	checkpoints checkpointChecker
+	sleepers    sleeperLedger
 }
 
 // New returns an Engine for a valid config. It keeps a lock file and symbolic links in dataDirectory.
@@ -62,6 +63,7 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 		return engine.Inspection{}, err
 	}
 	inspection := engine.Inspection{Profile: computed}
+	_, inspection.NoSleepReason = config.selectSleepProtocol()
 	if !config.canSwap() {
 		inspection.NoSwapReason = "the engine's command lacks vLLM's --worker-extension-cls " + vllmplugin.SwapExtension
 	}
@@ -79,7 +81,7 @@ func (e *Engine) computeProfile(weights *store.Version) (Config, profile.Profile
 		return Config{}, profile.Profile{}, err
 	}
 	command := slices.Concat(config.Command, config.Environment, []string{fmt.Sprint("base_model=", settings.IsBaseModel)})
-	computed, err := profile.Compute(weights, profile.Options{Command: command})
+	computed, err := profile.Compute(weights, profile.Options{SwapsDefaults: config.canSwap(), Command: command})
 	return config, computed, err
 }
 
@@ -90,13 +92,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 	if err != nil {
 		return nil, err
 	}
-	server.inspectServer(ctx, server.config, e.logger.With("digest", weights.Manifest().Digest()))
-	switch server.model.Owner {
-	case llamaOwner:
-		server.inspectTemplate(ctx)
-	case vllmOwner:
-		server.inspectReasoningParser()
-	}
+	server.inspectServer(ctx)
 	server.process.output.beginRedaction()
 	return newInstance(server, files), nil
 }

@@ -15,11 +15,15 @@ import (
 
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
+	"github.com/gulmora/gulmora/internal/worker/engine/profile"
 )
 
 // server is one process tree, and the connections to it.
 type server struct {
+	adapter *Engine
 	config  Config
+	// profile has the chat template and the generation defaults that the process applies.
+	profile profile.Profile
 	logger  *slog.Logger
 	process *process
 	// endpoint refuses to dial a port until the server is ready.
@@ -45,7 +49,7 @@ func (e *Engine) startServer(weights *store.Version, isReference bool) (_ *serve
 	}
 	digest := weights.Manifest().Digest()
 	modelName := fmt.Sprintf("gulmora-%s-%08x", digest.Short(), rand.Uint32())
-	s := &server{config: config, logger: e.logger.With("model", modelName)}
+	s := &server{adapter: e, config: config, profile: computed, logger: e.logger.With("model", modelName)}
 	defer func() {
 		if err != nil {
 			s.Close()
@@ -71,6 +75,8 @@ func (e *Engine) startServer(weights *store.Version, isReference bool) (_ *serve
 	}
 	if isReference {
 		environment = append(environment, vllmplugin.ReferenceVariable)
+		// vLLM's allocator for sleeps keeps the memory of a freed model, so the device would need room for two.
+		config.Command = slices.DeleteFunc(slices.Clone(config.Command), func(argument string) bool { return vllmSleepPattern.FindString(argument) == argument && argument != "" })
 	}
 	s.process, err = startProcess(e.gate, expandTemplates(config.Command, replacer), environment, s.logger.With("digest", digest))
 	return s, err

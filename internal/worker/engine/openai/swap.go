@@ -21,6 +21,7 @@ import (
 const (
 	maxResetAttemptCount = 100
 	resetRetryDelay      = 20 * time.Millisecond
+	vllmResetCachePath   = "/reset_prefix_cache"
 )
 
 // rankReply is one rank's result of a method of vllmplugin.SwapExtension.
@@ -30,8 +31,9 @@ type rankReply struct {
 	NoSwapReasons []string `json:"no_swap_reasons"`
 	// DirectoryInode identifies the directory that the rank has read.
 	DirectoryInode uint64 `json:"directory_inode"`
-	// Error is why a reference has not built its model.
-	Error string `json:"error"`
+	// Error is why a reference has not built its model, or why Device is unknown.
+	Error  string    `json:"error"`
+	Device deviceUse `json:"device"`
 	// These are digests.
 	Parameters string `json:"parameters"`
 	Derived    string `json:"derived"`
@@ -129,7 +131,10 @@ func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.
 	if err := s.loadInPlace(ctx, weights, "gulmora_swap"); err != nil {
 		return nil, err
 	}
-	if err := s.invalidatePrefixCache(ctx); err != nil {
+	if err := s.invalidatePrefixCache(ctx, vllmResetCachePath); err != nil {
+		return nil, err
+	}
+	if err := s.swapDefaults(ctx, weights); err != nil {
 		return nil, err
 	}
 	return newInstance(s, files), nil
@@ -137,10 +142,10 @@ func (s *server) Swap(ctx context.Context, weights *store.Version, files *store.
 
 // invalidatePrefixCache uses both a new salt and a reset. Beam search ignores the salt, and
 // without the plugin a reset fails silently while vLLM has yet to notice a cancellation.
-func (s *server) invalidatePrefixCache(ctx context.Context) error {
+func (s *server) invalidatePrefixCache(ctx context.Context, resetPath string) error {
 	s.cacheSalt.Store(new(rand.Text()))
 	for attemptCount := 1; ; attemptCount++ {
-		_, err := s.postJSON(ctx, "/reset_prefix_cache", nil)
+		_, err := s.postJSON(ctx, resetPath, nil)
 		if err == nil {
 			return nil
 		}

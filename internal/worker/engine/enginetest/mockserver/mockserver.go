@@ -83,6 +83,7 @@ type server struct {
 	// scheduler is a semaphore that each step holds.
 	scheduler chan struct{}
 	isFailing atomic.Bool
+	memory sglangMemory
 }
 
 func run(arguments []string) error {
@@ -92,6 +93,10 @@ func run(arguments []string) error {
 	flags.StringVar(&s.modelName, "model", "mock", "the name in /v1/models")
 	flags.BoolVar(&s.healthWaitsForScheduler, "sglang-health", false, "make /health wait for a scheduler step, as SGLang's does")
 	flags.BoolVar(&s.lacksChatTemplate, "no-chat-template", false, "refuse chat requests")
+	flags.StringVar(&s.memory.deviceDirectory, "device-directory", "", "act as SGLang, on the device of WriteNVIDIASMI")
+	flags.BoolVar(&s.memory.hasSaver, "enable-memory-saver", false, "as SGLang's")
+	flags.BoolVar(&s.memory.hasBackup, "enable-weights-cpu-backup", false, "as SGLang's")
+	flags.StringVar(&s.memory.fault, "memory-fault", "", "no-saver or no-backup")
 	host := flags.String("host", "127.0.0.1", "the address to listen on")
 	port := flags.Int("port", 0, "the port")
 	secondHost := flags.String("second-host", "", "the address of a second listener, which accepts nothing")
@@ -123,13 +128,20 @@ func run(arguments []string) error {
 		return err
 	}
 	routes := http.NewServeMux()
+	var owner string
+	if s.memory.deviceDirectory != "" {
+		owner = "sglang"
+		s.memory.addRoutes(routes, s.token)
+		routes.HandleFunc("POST /generate", s.serveGeneration)
+	}
 	routes.HandleFunc("GET /health", func(_ http.ResponseWriter, request *http.Request) {
+		defer s.memory.beginRequest()()
 		if s.healthWaitsForScheduler {
 			s.runStep(request.Context(), 0)
 		}
 	})
 	routes.HandleFunc("GET /v1/models", func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, `{"object":"list","data":[{"id":%q,"object":"model"}]}`, s.modelName)
+		fmt.Fprintf(writer, `{"object":"list","data":[{"id":%q,"object":"model","owned_by":%q}]}`, s.modelName, owner)
 	})
 	routes.HandleFunc("POST /v1/", s.serveCompletion)
 	s.Handler = routes
@@ -174,6 +186,7 @@ func (s *server) applyDirectives(ctx context.Context, directives map[string]stri
 }
 
 func (s *server) serveCompletion(writer http.ResponseWriter, request *http.Request) {
+	defer s.memory.beginRequest()()
 	body, _ := io.ReadAll(request.Body)
 	directives := map[string]string{}
 	for _, match := range directivePattern.FindAllStringSubmatch(string(body), -1) {

@@ -21,7 +21,15 @@ const (
 	ModeReplay = "replay"
 	// ModeCount applies to an unstreamed request. It generates nothing, and the response is only a StartEvent.
 	ModeCount = "count"
+	// ModeCheckDefaults applies to a request without sampling parameters. It generates nothing, and the response is only a DefaultsEvent.
+	ModeCheckDefaults = "check-defaults"
+	// ModeReloadDefaults is ModeCheckDefaults, after the server has read the chat template and the generation defaults from its model's path.
+	ModeReloadDefaults = "reload-defaults"
 )
+
+// DefaultsEvent is the name of an event whose data is a JSON string: how the request's chat template or
+// sampling parameters differ from those of a server that starts now. It is empty if they are equal.
+const DefaultsEvent = "gulmora.defaults"
 
 // TokenIDsArgument is the member of a request's vllm_xargs whose string is a JSON array of token IDs.
 const TokenIDsArgument = "gulmora_token_ids"
@@ -54,7 +62,7 @@ func ParseStart(data []byte) (start Start) {
 	return start
 }
 
-// SwapExtension is the value of vLLM's --worker-extension-cls that adds the RPCs of a swap.
+// SwapExtension is the value of vLLM's --worker-extension-cls that adds the RPCs of a swap and of a sleep.
 const SwapExtension = "gulmora_vllm.swap.SwapExtension"
 
 // ReferenceVariable is the entry of the environment that makes vLLM start with random weights, as a reference engine.

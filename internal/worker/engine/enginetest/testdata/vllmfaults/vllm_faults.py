@@ -7,10 +7,13 @@ from typing import Any
 
 import torch
 from derived_faults import install_fault
+from emulated_sleep import accept_sleep_mode, emulate_sleep
 from piecewise_compilation import enable_piecewise_compilation
 
 Function = Callable[..., Any]
 DIRECTORY = pathlib.Path(__file__).parent
+
+process_cache: dict[str, Any] = {}
 
 
 def claim_fault(name: str, model_path: str) -> bool:
@@ -106,7 +109,20 @@ def execute_slowly(original: Function, *arguments: Any) -> Any:
     return output
 
 
+def finish_wake(worker: Any) -> None:
+    apply_faults("wake", worker.model_config.model)
+    if claim_fault("corrupt-wake", worker.model_config.model):
+        worker.model_runner.get_model().model.layers[0].self_attn.o_proj.weight.data[0, 0] += 1e-6
+
+
+def cache_template(original: Function, tokenizer: Any, *arguments: Any, **options: Any) -> Any:
+    """Keeps the first template, as a cache in another version of vLLM might."""
+    template = original(tokenizer, *arguments, **options)
+    return process_cache.setdefault("template", template) if (DIRECTORY / "cache-template").exists() else template
+
+
 def register() -> None:
+    from vllm.entrypoints import chat_utils
     from vllm.model_executor.model_loader import base_loader, default_loader
     from vllm.model_executor.models.llama import LlamaForCausalLM
     from vllm.v1.engine.core import EngineCore
@@ -119,6 +135,11 @@ def register() -> None:
     wrap_method(EngineCore, "add_request", add_request)
     wrap_method(LlamaForCausalLM, "_init_model", initialize_model)
     wrap_method(base_loader, "process_weights_after_loading", process_weights)
+    wrap_method(chat_utils, "resolve_hf_chat_template", cache_template)
+    if "SLEEP" in os.environ:
+        accept_sleep_mode()
+    if os.environ.get("SLEEP") == "emulated":
+        emulate_sleep(finish_wake)
     if "STEP_SECONDS" in os.environ:
         wrap_method(CPUModelRunner, "execute_model", execute_slowly)
     if "PIECEWISE_COMPILATION" in os.environ:

@@ -13,9 +13,9 @@ import torch
 from .checksum import compute_checksum
 from .support import report_unsupported
 
-# These are names, because the classes' modules differ between versions of vLLM.
-CHECKED_LAYERS = {"LinearBase", "FusedMoE"}
-CHECKED_NAMES = {"weight", "bias", "w13_weight", "w2_weight"}
+LINEAR_NAMES = {"weight", "bias"}
+# The first joins each expert's gate and up projections. The class that has them differs between versions of vLLM.
+EXPERT_NAMES = {"w13_weight", "w2_weight"}
 TYPES_WITH_NAN = {torch.float32, torch.float16, torch.bfloat16, torch.float8_e4m3fn}
 FLOAT8_NAN_BYTE = 0xFF
 # A quantization method may derive its other parameters, such as g_idx and the scales of activations and of the KV cache.
@@ -39,6 +39,17 @@ def fill_with_nan(tensor: torch.Tensor) -> None:
         tensor.fill_(math.nan)
 
 
+def mark_unloaded(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> None:
+    """Puts NaN wherever a tensor of the checkpoint must overwrite it. No load writes the padding that follows each projection of an expert."""
+    if name not in EXPERT_NAMES or tensor.dim() != 3:
+        fill_with_nan(tensor)
+        return
+    (tensor.view(torch.uint8) if tensor.element_size() == 1 else tensor).zero_()
+    fill_with_nan(tensor[:, 0, 0])
+    if name == "w13_weight" and getattr(getattr(module, "moe_config", None), "is_act_and_mul", True):
+        fill_with_nan(tensor[:, tensor.shape[1] // 2, 0])
+
+
 def has_nan(tensor: torch.Tensor) -> bool:
     return bool(tensor.view(torch.uint8).max() == FLOAT8_NAN_BYTE if tensor.element_size() == 1 else tensor.max().isnan())
 
@@ -49,16 +60,16 @@ def list_required_modules(model: torch.nn.Module) -> Iterator[tuple[str, torch.n
     return ((prefix, module) for prefix, module in model.named_modules() if not prefix.startswith(exempt_prefixes))
 
 
-def is_checked_layer(module: torch.nn.Module) -> bool:
-    return not CHECKED_LAYERS.isdisjoint(base.__name__ for base in type(module).__mro__)
+def is_checked(module: torch.nn.Module, name: str) -> bool:
+    return name in EXPERT_NAMES or name in LINEAR_NAMES and any(base.__name__ == "LinearBase" for base in type(module).__mro__)
 
 
-def list_checked_parameters(model: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
-    """Yields the parameters that have no initial value, and that the model computes with."""
+def list_checked_parameters(model: torch.nn.Module) -> Iterator[tuple[str, torch.nn.Module, str, torch.Tensor]]:
+    """Yields the parameters that have no initial value, and that the model computes with, after their modules."""
     for prefix, module in list_required_modules(model):
         for name, parameter in module.named_parameters(recurse=False):
-            if is_checked_layer(module) and name in CHECKED_NAMES and can_hold_nan(parameter):
-                yield f"{prefix}.{name}", parameter.data
+            if is_checked(module, name) and can_hold_nan(parameter):
+                yield prefix, module, name, parameter.data
 
 
 def is_required(module: torch.nn.Module, name: str, is_quantized_checkpoint: bool) -> bool:
@@ -117,16 +128,15 @@ def wrap_loading() -> None:
     @functools.wraps(initialize_model)
     def initialize_with_nan(*arguments: Any, **options: Any) -> torch.nn.Module:
         model = initialize_model(*arguments, **options)
-        for _, tensor in list_checked_parameters(model):
-            fill_with_nan(tensor)
-        # Later versions of vLLM pad their experts, so a remaining NaN would not prove a defect.
-        for class_name in {type(module).__name__ for module in model.modules() if "w13_weight" in module._parameters and not is_checked_layer(module)}:
-            report_unsupported("find a missing expert", f"it does not know the layout of {class_name}")
+        for _, module, name, tensor in list_checked_parameters(model):
+            mark_unloaded(module, name, tensor)
+        if not any(is_checked(module, "weight") for module in model.modules()):
+            report_unsupported("find a missing tensor", f"{type(model).__name__} has no LinearBase")
         return model
 
     @functools.wraps(process_weights)
     def process_complete_weights(model: torch.nn.Module, *arguments: Any, **options: Any) -> Any:
-        names = [name for name, tensor in list_checked_parameters(model) if has_nan(tensor)]
+        names = [f"{prefix}.{name}" for prefix, _, name, tensor in list_checked_parameters(model) if has_nan(tensor)]
         if names:
             raise ValueError(f"the checkpoint lacks a tensor of {names[0]}, or has NaN in it ({len(names)} parameters in all)")
         return process_weights(model, *arguments, **options)

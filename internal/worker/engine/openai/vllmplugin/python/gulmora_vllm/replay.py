@@ -33,8 +33,8 @@ REPLAY_BATCH_SIZE = 16
 ABSENT_TOKEN_IDS = '"token_ids":null'
 
 
-def is_replayable(prompt: Any, parameters: SamplingParams) -> bool:
-    names = set(parameters.__struct_fields__) - EXACT_PARAMETERS - grammar.exact_parameters
+def is_replayable(prompt: Any, parameters: SamplingParams, grammar_parameters: frozenset[str]) -> bool:
+    names = set(parameters.__struct_fields__) - EXACT_PARAMETERS - grammar_parameters
     return (isinstance(prompt, dict) and "prompt_token_ids" in prompt and prompt.keys() <= TEXT_PROMPT_KEYS and
             all((getattr(parameters, name) or None) == (getattr(DEFAULT_PARAMETERS, name) or None) for name in names) and
             parameters.logprobs is None and (parameters.seed is None or parameters.temperature == 0 or parameters.top_k == 1))
@@ -44,7 +44,7 @@ def build_engine_parameters(parameters: SamplingParams, replayed_count: int) -> 
     engine_parameters = copy.copy(parameters)
     engine_parameters.max_tokens -= replayed_count
     engine_parameters.min_tokens = max(parameters.min_tokens - replayed_count, 0)
-    if replayed_count and grammar.exact_parameters:
+    if replayed_count:
         engine_parameters.extra_args = grammar.build_extra_arguments(replayed_count)
     return engine_parameters
 
@@ -58,6 +58,7 @@ class ReplayClient(UsageClient):
         # vLLM joins tokens whenever a stream lags, and its parsers' results depend on that. With a parser
         # every step has one token, so that a replay repeats the same steps.
         self.has_parser = has_parser
+        self.grammar_parameters = grammar.list_exact_parameters(engine_client)
         self.is_replayable = False
         self.prompt_checksum = ""
         self.unreported_token_ids: list[int] = []
@@ -68,7 +69,7 @@ class ReplayClient(UsageClient):
             self.queue_event(format_event("gulmora.tokens", None))
             self.is_replayable = False
             return self.engine_client.generate(prompt, parameters, request_id, *arguments, **options)
-        self.is_replayable = is_replayable(prompt, parameters)
+        self.is_replayable = is_replayable(prompt, parameters, self.grammar_parameters)
         if not self.is_replayable:
             if self.replayed_token_ids:
                 raise ValueError("the request has a prompt or a sampling parameter that a replay does not restore")
@@ -131,7 +132,7 @@ class ReplayClient(UsageClient):
 
     def describe_stream(self) -> dict[str, Any]:
         return super().describe_stream() | {
-            "is_replayable": self.is_replayable, "replays_grammars": bool(grammar.exact_parameters), "prompt_checksum": self.prompt_checksum}
+            "is_replayable": self.is_replayable, "replays_grammars": bool(self.grammar_parameters), "prompt_checksum": self.prompt_checksum}
 
     def annotate_event(self, event: str) -> str:
         # A JSON string cannot contain this text, because its quotes would be escaped.

@@ -64,6 +64,10 @@ def wrap_method(method: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitabl
         mode = raw_request.headers.get(MODE_HEADER) if raw_request else None
         if mode is None:
             return await method(handler, request, raw_request, *arguments, **options)
+        if mode in ("check-defaults", "reload-defaults"):
+            from .defaults import check_defaults
+            return check_defaults(handler, raw_request.app.state, mode == "reload-defaults",
+                                  lambda probed: method(probed, request, raw_request, *arguments, **options))
         # The copy shares all state with handler, except for its engine client.
         handler = copy.copy(handler)
         if mode == "count":

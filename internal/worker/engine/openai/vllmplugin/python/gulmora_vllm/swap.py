@@ -1,4 +1,4 @@
-"""The RPCs with which a worker swaps weights. Every rank runs them, between two steps of the scheduler."""
+"""The RPCs with which a worker swaps weights, and checks a sleep. Every rank runs them, between two steps of the scheduler."""
 import os
 from typing import Any
 
@@ -6,20 +6,15 @@ import torch
 import vllm
 
 from . import fingerprint, prefix_cache, reference
-from .completeness import can_hold_nan, fill_with_nan, has_nan
+from .completeness import can_hold_nan, has_nan, mark_unloaded
+from .memory import discard_kv_cache, measure_memory
 
 Reply = dict[str, Any]
 # These methods of speculative decoding have no draft model.
 WEIGHTLESS_SPECULATION = {"ngram", "ngram_gpu", "suffix"}
+DATA_PARALLEL_REASON = "vLLM returns the replies of only one data-parallel engine"
 
 derived_values = fingerprint.DerivedValues()
-
-
-def zero_kv_cache(runner: Any) -> None:
-    """A start has a cache of zeros. A kernel that masks the unused part of a block by multiplication would keep a NaN of the earlier version."""
-    for cache in runner.kv_caches:
-        for tensor in cache if isinstance(cache, (list, tuple)) else [cache]:
-            tensor.zero_()
 
 
 def list_no_swap_reasons(worker: Any) -> list[str]:
@@ -29,7 +24,7 @@ def list_no_swap_reasons(worker: Any) -> list[str]:
         "its encoder cache outlives a swap": getattr(runner, "supports_mm_inputs", config.model_config.is_multimodal_model),
         "its KV connector outlives a swap": config.kv_transfer_config is not None,
         "vLLM does not reload a draft model": speculation is not None and speculation.method not in WEIGHTLESS_SPECULATION,
-        "vLLM returns the replies of only one data-parallel engine": config.parallel_config.data_parallel_size > 1,
+        DATA_PARALLEL_REASON: config.parallel_config.data_parallel_size > 1,
         "it has not loaded the gulmora plugin": not prefix_cache.is_reporting,
         "its worker has no reload_weights": not hasattr(worker, "reload_weights"),
         "its model runner has no kv_caches": not hasattr(runner, "kv_caches"),
@@ -64,10 +59,13 @@ class SwapExtension:
         model = self.model_runner.get_model()
         derived_values.begin_load(model)
         addresses = {name: parameter.data_ptr() for name, parameter in model.named_parameters()}
-        for parameter in filter(can_hold_nan, model.parameters()):
-            fill_with_nan(parameter.data)
-        self.reload_weights()
-        zero_kv_cache(self.model_runner)
+        for module in model.modules():
+            for name, parameter in module.named_parameters(recurse=False):
+                if can_hold_nan(parameter):
+                    mark_unloaded(module, name, parameter.data)
+        # A layerwise reload allocates each layer again, and copies its padding too.
+        with discard_kv_cache(self.model_runner), fingerprint.ZeroInitialization():
+            self.reload_weights()
         parameters = dict(model.named_parameters())
         return describe_load(self, nonce) | {
             "unwritten": [name for name, parameter in parameters.items() if can_hold_nan(parameter) and has_nan(parameter.data)],
@@ -77,9 +75,20 @@ class SwapExtension:
     def gulmora_rebuild(self: Any, nonce: str) -> Reply:
         derived_values.begin_load(self.model_runner.get_model())
         try:
-            reference.rebuild_model(self.model_runner)
+            with discard_kv_cache(self.model_runner):
+                reference.rebuild_model(self.model_runner)
         except Exception as error:
             # vLLM's response would not have the message. A reference has seen no prompt that it could quote.
             return {"nonce": nonce, "error": f"{type(error).__name__}: {error}"}
-        zero_kv_cache(self.model_runner)
         return describe_load(self, nonce)
+
+    def gulmora_measure_memory(self: Any, nonce: str) -> Reply:
+        if self.vllm_config.parallel_config.data_parallel_size > 1:
+            return {"nonce": nonce, "error": DATA_PARALLEL_REASON}
+        return {"nonce": nonce, "device": measure_memory(self.model_runner.device)}
+
+    @torch.no_grad()
+    def gulmora_clear_cache(self: Any, nonce: str) -> Reply:
+        """A wake maps new memory for the KV cache, and writes nothing to it."""
+        with discard_kv_cache(self.model_runner):
+            return {"nonce": nonce}
