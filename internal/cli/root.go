@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newRoleCommand(core.RoleRouter, "Run a router, which serves the client API"),
 		newRoleCommand(core.RoleWorker, "Run a worker, which stages versions and runs the engine"),
 		newJoinCommand(),
+		newEngineCommand(),
 		newRoleCommand(core.RoleOrigin, "Run an origin, which stores and seeds pushed versions"),
 	)
 	addHelpGroup(root, "Local clusters:", labcli.NewDemoCommand(), labcli.NewLabCommand())

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
@@ -87,19 +88,6 @@ func cutOutputs(outputs []openaiwire.Output, index int) []openaiwire.Output {
 	return slices.Clip(outputs)
 }
 
-// newResumption returns the request with which a router resumes a stream after received.
-func newResumption(request *workerv1.Request, received []openaiwire.Output) *workerv1.Request {
-	request = proto.CloneOf(request)
-	request.IsResumption = true
-	for _, output := range received {
-		if output.Kind == openaiwire.OutputText {
-			request.Checkpoint = append(request.Checkpoint, output.Data...)
-			request.ResumeTokenCount += uint32(output.TokenCount)
-		}
-	}
-	return request
-}
-
 // resumeStream returns received followed by the rest of the response, as a router would get it.
 func resumeStream(t *testing.T, server streamStarter, request *workerv1.Request, received []openaiwire.Output) ([]openaiwire.Output, *workerv1.End) {
 	if len(received) == 0 {
@@ -107,7 +95,7 @@ func resumeStream(t *testing.T, server streamStarter, request *workerv1.Request,
 	}
 	require.Equal(t, openaiwire.OutputPrelude, received[0].Kind)
 	require.False(t, hasLiteral(received), "the stream cannot resume")
-	rest, end := runStream(t, server, newResumption(request, received))
+	rest, end := runStream(t, server, conformance.NewResumption(request, received))
 	require.Empty(t, end.ErrorMessage, "%s", end.Body)
 	return append(received, rest...), end
 }
@@ -161,7 +149,7 @@ func requireCancellationFreesSlots(t *testing.T, server *client) {
 	long.MaxTokens = 30000
 	penalized := proto.CloneOf(long)
 	penalized.Body = []byte(`{"temperature":0,"presence_penalty":0.1,` + chatPrompt + `}`)
-	for _, request := range []*workerv1.Request{long, newResumption(long, outputs), penalized} {
+	for _, request := range []*workerv1.Request{long, conformance.NewResumption(long, outputs), penalized} {
 		for range enginetest.SlotCount + 1 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			sink := &cancelingSink{outputSink{end: make(chan *workerv1.End)}, cancel}
@@ -209,7 +197,7 @@ func requireSeededStreamsDoNotResume(t *testing.T, first, second *client, newReq
 		outputs, _ = runStream(t, first, newRequest(members))
 		require.False(t, hasLiteral(outputs), members)
 	}
-	rest, end := runStream(t, second, newResumption(seeded, cutOutputs(outputs, 3)))
+	rest, end := runStream(t, second, conformance.NewResumption(seeded, cutOutputs(outputs, 3)))
 	require.Empty(t, rest)
 	require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, end.ErrorCode)
 }

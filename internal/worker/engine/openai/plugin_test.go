@@ -16,7 +16,6 @@ import (
 
 // The package stands for a later vLLM, which imports its handlers after its plugins, passes them another keyword, and has renamed the rest.
 func TestPluginReportsWhatItCannotHookInALaterVLLM(t *testing.T) {
-	python := filepath.Join(filepath.Dir(enginetest.GetVLLMServer(t).Command[0]), "python")
 	directory := enginetest.Files{
 		"vllm/__init__.py":             []byte(`__version__ = "9.0"`),
 		"vllm/entrypoints/__init__.py": nil,
@@ -30,7 +29,7 @@ class OpenAIServingResponses:
 `),
 	}.WriteDirectory(t)
 	require.NoError(t, vllmplugin.Install(directory))
-	command := exec.CommandContext(t.Context(), python, "-c", `
+	command := exec.CommandContext(t.Context(), findVLLMPython(t), "-c", `
 import asyncio, gulmora_vllm
 gulmora_vllm.register()
 from vllm.entrypoints.moved import OpenAIServingChat
@@ -46,7 +45,21 @@ assert asyncio.run(OpenAIServingChat().create_chat_completion(None, added=1)) ==
 	require.Equal(t, []string{
 		`the gulmora plugin cannot check that a checkpoint is complete: ModuleNotFoundError("No module named 'vllm.model_executor'")`,
 		`the gulmora plugin cannot swap weights: ModuleNotFoundError("No module named 'vllm.model_executor'")`,
-		`the gulmora plugin cannot resume structured outputs: RuntimeError('that needs vLLM 0.10.2, and this is 9.0')`,
+		`the gulmora plugin cannot resume structured outputs: ModuleNotFoundError("No module named 'vllm.v1'")`,
 		`the gulmora plugin cannot resume the streams of OpenAIServingResponses: it has no create_responses`,
 	}, recorder.listPluginReports())
+}
+
+func TestPluginFollowsTheLayoutOfALaterVLLM(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, vllmplugin.Install(directory))
+	command := exec.CommandContext(t.Context(), findVLLMPython(t), "testdata/later_vllm.py")
+	command.Env = append(os.Environ(), "PYTHONPATH="+directory)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "cannot find a missing tensor: RoutedExperts has no LinearBase")
+}
+
+func findVLLMPython(t *testing.T) string {
+	return filepath.Join(filepath.Dir(enginetest.GetVLLMServer(t).Command[0]), "python")
 }

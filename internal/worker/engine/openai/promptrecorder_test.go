@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
@@ -30,7 +31,7 @@ func TestChatResumesOnlyWithTheDateOfItsPromptOnRealServers(t *testing.T) {
 			outputs, end := runStream(t, source, newRequest("m1w1"))
 			for _, target := range variants {
 				require.Equal(t, describeResponse(outputs, end), describeResponse(resumeStream(t, target, newRequest("m1w1"), cutOutputs(outputs, 1))))
-				rest, refusal := runStream(t, target, newResumption(newRequest("m1w2"), cutOutputs(outputs, 1)))
+				rest, refusal := runStream(t, target, conformance.NewResumption(newRequest("m1w2"), cutOutputs(outputs, 1)))
 				require.Empty(t, rest)
 				require.Contains(t, refusal.ErrorMessage, "another prompt")
 			}

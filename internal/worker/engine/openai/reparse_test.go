@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
@@ -182,7 +183,7 @@ func TestResumedChatIsNotParsedWithAnotherPrompt(t *testing.T) {
 	server := loadLlamaWithOpening(t, enginetest.Script{"Hello", "again", "<|marker|>"}, "--chat-template", "{{ day }}"+gemmaTemplate)
 	request := newPromptRequest(chatEndpoint, "a", `"temperature":0,"chat_template_kwargs":{"day":"1"}`, 12)
 	outputs, _ := runStream(t, server, request)
-	resumption := newResumption(request, cutOutputs(outputs, 1))
+	resumption := conformance.NewResumption(request, cutOutputs(outputs, 1))
 	day := resumption.Body[bytes.IndexByte(resumption.Body, '1'):]
 	sink := &rewritingSink{outputSink{end: make(chan *workerv1.End)}, func() { day[0] = '2' }}
 	server.StartStream(t.Context(), resumption, sink)

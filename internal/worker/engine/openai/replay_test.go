@@ -19,6 +19,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
@@ -237,7 +238,7 @@ func TestReplayMustRepeatTheClientsEvents(t *testing.T) {
 		"a rejection":                newServer(`data: {"error":{"code":400}}` + "\n\n"),
 		"no plugin":                  withoutPlugin,
 	} {
-		outputs, end := runStream(t, server, newResumption(request, received))
+		outputs, end := runStream(t, server, conformance.NewResumption(request, received))
 		require.Empty(t, outputs, name)
 		require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, end.ErrorCode, name)
 	}

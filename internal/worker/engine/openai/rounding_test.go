@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
@@ -67,7 +68,7 @@ func TestStreamThatMustBeDecodedAgainDoesNotMigrate(t *testing.T) {
 	} {
 		request := newPromptRequest(textEndpoint, "m1w1", members+`,"top_k":2`, 8)
 		outputs, _ := runStream(t, server, request)
-		migration := newResumption(request, cutOutputs(outputs, 4))
+		migration := conformance.NewResumption(request, cutOutputs(outputs, 4))
 		migration.IsMigration, request.OnlyIfResumable = true, true
 		for _, attempt := range []*workerv1.Request{migration, request} {
 			_, end := runStream(t, server, attempt)

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
@@ -41,7 +42,7 @@ func countRefusedResumptions(t *testing.T, server streamStarter, request *worker
 	for index := 1; len(cutOutputs(outputs, index-1)) < len(outputs); index++ {
 		received := cutOutputs(outputs, index)
 		for range 2 {
-			rest, end := runStream(t, server, newResumption(request, received))
+			rest, end := runStream(t, server, conformance.NewResumption(request, received))
 			if end.ErrorCode == workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE {
 				require.Empty(t, rest)
 				refusedCount++
@@ -102,7 +103,7 @@ func TestReasoningBudgetPreventsTheContinuationOfChats(t *testing.T) {
 	request := newStreamedChat(`{` + chatPrompt + `,"max_tokens":8,"temperature":0}`)
 	outputs, _ := runStream(t, server, request)
 	require.True(t, hasLiteral(outputs))
-	_, end := runStream(t, server, newResumption(request, outputs))
+	_, end := runStream(t, server, conformance.NewResumption(request, outputs))
 	require.Equal(t, workerv1.ErrorCode_ERROR_CODE_NOT_RESUMABLE, end.ErrorCode)
 	require.False(t, Config{Command: []string{"llama-server", "--reasoning-budget", "-1"}}.hasReasoningBudget())
 	require.True(t, Config{Environment: []string{"LLAMA_ARG_THINK_BUDGET=100"}}.hasReasoningBudget())

@@ -83,7 +83,7 @@ type server struct {
 	// scheduler is a semaphore that each step holds.
 	scheduler chan struct{}
 	isFailing atomic.Bool
-	memory sglangMemory
+	memory    sglangMemory
 }
 
 func run(arguments []string) error {
