@@ -115,10 +115,11 @@ func (r *warningRecorder) WithAttrs([]slog.Attr) slog.Handler { return r }
 func (r *warningRecorder) WithGroup(string) slog.Handler      { return r }
 
 func (r *warningRecorder) Handle(_ context.Context, record slog.Record) error {
-	line := record.Message
+	parts := []string{record.Message}
 	for attribute := range record.Attrs {
-		line += "; " + attribute.String()
+		parts = append(parts, attribute.String())
 	}
+	line := strings.Join(parts, "; ")
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !slices.Contains(r.lines, line) {

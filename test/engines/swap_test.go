@@ -158,6 +158,20 @@ func TestSwapsWithAReferenceOnVLLM(t *testing.T) {
 		require.Equal(t, startCount, lab.countEngineStarts(t))
 		require.GreaterOrEqual(t, lab.countSwaps(t), swapCount+2*servingCount)
 	})
+	t.Run("a template fix and its rollback start no engine", func(t *testing.T) {
+		files := server.GenerateModel(1)
+		files[enginetest.VLLMChatTemplateFile] = append([]byte("m3w7 "), files[enginetest.VLLMChatTemplateFile]...)
+		require.NoError(t, load.prepareVersion(t, "template", files)())
+		lab.pushVersion(t, "template", files)
+		startCount := lab.countEngineStarts(t)
+		for _, arguments := range [][]string{{"rollout", "start", "template"}, {"rollout", "undo"}} {
+			startTime := time.Now()
+			lab.Run(t, arguments...)
+			t.Logf("%v took %.1f s", arguments, time.Since(startTime).Seconds())
+			load.waitForLogprobs(t, lab, servingCount)
+		}
+		require.Equal(t, startCount, lab.countEngineStarts(t))
+	})
 	for fault, isInCI := range map[string]bool{
 		"fail-halfway": true, "permute-reload": true, "skip-k_proj": false,
 		"hang-before-reload": false, "hang-halfway": true, "hang-after-reload": false, "hang-reset": false, "hang-probe": false,

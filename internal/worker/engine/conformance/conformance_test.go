@@ -61,7 +61,9 @@ func TestEachWrongCountAndContinuationIsFound(t *testing.T) {
 				end.PromptTokenCount = 0
 			}
 		})},
-		"23 completion tokens": {CheckResumption, changeEnd(func(request *workerv1.Request, end *workerv1.End) { end.CompletionTokenCount -= request.ResumeTokenCount })},
+		"23 completion tokens": {CheckResumption, changeEnd(func(request *workerv1.Request, end *workerv1.End) {
+			end.CompletionTokenCount -= request.ResumeTokenCount
+		})},
 		"resumes after 1 tokens is": {CheckResumption, faultyInstance{Instance: healthy, changeRequest: func(request *workerv1.Request) {
 			if request.IsResumption {
 				request.Body = []byte(`{"messages":[{"role":"system","content":"Be brief!"},{"role":"user","content":"Count from 1 to 100."}]}`)

@@ -43,9 +43,12 @@ class StartDefaults:
         return str(self.tokenizer.get_chat_template(configured_template))
 
 
-@functools.lru_cache(maxsize=1)
-def read_defaults(engine_client: Any, directory: str) -> StartDefaults:
-    return StartDefaults(engine_client, directory)
+# The requests of one swap share one read of the tokenizer.
+read_directory = functools.lru_cache(maxsize=1)(StartDefaults)
+
+
+def read_defaults(engine_client: Any) -> StartDefaults:
+    return read_directory(engine_client, os.path.realpath(engine_client.model_config.model))
 
 
 def replace_template(tokenizer_name: str, template: Any) -> None:
@@ -123,7 +126,7 @@ async def check_defaults(handler: Any, app_state: Any, reloads: bool, call_handl
     try:
         if multiprocessing.parent_process() is not None:
             raise RuntimeError("a request reaches only one of several API servers")
-        defaults = read_defaults(handler.engine_client, os.path.realpath(handler.engine_client.model_config.model))
+        defaults = read_defaults(handler.engine_client)
         if reloads:
             reload_defaults(defaults, handler.engine_client, app_state)
         handler = copy.copy(handler)
