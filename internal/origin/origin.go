@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -67,7 +68,8 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		disk:          &diskmonitor.Monitor{FS: cmp.Or[disk.FS](dependencies.FS, disk.System{}), Directory: n.Config.DataDir, Logger: n.Logger},
 		stateReceived: wakeup.NewSignal(),
 	}
-	o.enableWriteBuffer()
+	// Until then an operator can return to the earlier binary, which ignores a coded log.
+	o.store.EnableCodedLogs(func() bool { return o.collector.state.Load().GetClusterVersion() >= core.ClusterVersion6 })
 	o.desired = &desiredVersions{relay: o.relay, store: versions}
 	o.registerHandlers()
 	o.registerMetrics()

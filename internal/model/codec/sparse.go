@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 // compareLength is the number of bytes that one comparison can skip.
@@ -19,11 +20,14 @@ func appendChanges(output, data, base []byte, maxLength int) (result []byte, isC
 		if bytes.Equal(data[start:end], base[start:end]) {
 			continue
 		}
+		var changed uint32
 		for i := start; i < end; i++ {
-			if data[i] != base[i] {
-				output = append(binary.AppendUvarint(output, uint64(i-runStart)), data[i])
-				runStart = i + 1
-			}
+			changed |= (uint32(data[i]^base[i]) + 0xff) >> 8 << ((i - start) % compareLength)
+		}
+		for ; changed != 0; changed &= changed - 1 {
+			i := start + bits.TrailingZeros32(changed)
+			output = append(binary.AppendUvarint(output, uint64(i-runStart)), data[i])
+			runStart = i + 1
 		}
 	}
 	return output, len(output) <= maxLength

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"runtime"
 	"sync/atomic"
 
@@ -106,7 +105,7 @@ func (s *Source) HashFiles(ctx context.Context, options Options, addProgress fun
 		}
 		digest := m.algorithm.Sum(data)
 		copy(m.blockDigests[index*core.DigestSize:], digest[:])
-		hashed.checksums[index] = crc32.ChecksumIEEE(data)
+		hashed.checksums[index] = computeChecksum(data)
 		addProgress(int64(len(data)))
 		return nil
 	})

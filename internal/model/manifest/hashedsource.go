@@ -20,6 +20,10 @@ type HashedSource struct {
 	isReread  []atomic.Bool
 }
 
+func computeChecksum(data []byte) uint32 {
+	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+}
+
 // ReadBlock reads a block into buffer. It returns ErrSourceChanged if the block differs from the one that was hashed.
 func (s *HashedSource) ReadBlock(index int, buffer []byte) ([]byte, error) {
 	extent := s.Manifest.LocateBlock(index)
@@ -27,7 +31,7 @@ func (s *HashedSource) ReadBlock(index int, buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if crc32.ChecksumIEEE(data) != s.checksums[index] {
+	if computeChecksum(data) != s.checksums[index] {
 		return nil, fmt.Errorf("%w: %q was modified at offset %d", ErrSourceChanged, s.files[extent.FileIndex].Path, extent.Offset)
 	}
 	s.isReread[index].Store(true)

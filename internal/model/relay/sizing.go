@@ -14,9 +14,9 @@ const (
 	remoteConnectionBytes = 512 << 10
 	// startupBlockBytes is the block size that is assumed before the manifest arrives.
 	startupBlockBytes = 1 << 20
-	// Inside a site, connections only spread decryption and hashing over cores. One carries about 10 Gb/s.
+	// Inside a site, connections only spread decryption and hashing over cores. One carries 5-10 Gb/s.
 	localConnectionBytes    = 1 << 20
-	maxLocalConnectionCount = 8
+	maxLocalConnectionCount = 16
 
 	// lossProbeRoundTripCount covers a dial and TCP's slow start.
 	lossProbeRoundTripCount = 6

@@ -116,7 +116,7 @@ func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData,
 	}
 	if receiver, acceptsCoding := coding.getReceiver(); acceptsCoding {
 		err := s.coder.SendBlock(stored, index, receiver, func(base core.Digest, coded *io.SectionReader) error {
-			return streamPayload(writer, codedBlockData{BlockData: message, base: scheduler.NewVersionKey(base)}, int(coded.Size()),
+			return streamPayload(writer, codedBlockData{BlockData: message, base: scheduler.NewVersionKey(base)}, int(coded.Size()), segmentBytes,
 				func(offset int, segment []byte) error {
 					_, err := coded.ReadAt(segment, int64(offset))
 					return err
@@ -126,7 +126,11 @@ func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData,
 			return err
 		}
 	}
-	err := streamPayload(writer, message, stored.Manifest().BlockLength(index),
+	readBytes := segmentBytes
+	if stored.IsLogged(index) {
+		readBytes = stored.Manifest().BlockSize()
+	}
+	err := streamPayload(writer, message, stored.Manifest().BlockLength(index), readBytes,
 		func(offset int, segment []byte) error { return stored.ReadBlockAt(index, offset, segment) })
 	if errors.Is(err, errUnreadable) {
 		return s.writeUnavailable(writer, message)
@@ -137,11 +141,11 @@ func (s *Service) writeBlock(writer countingStream, message scheduler.BlockData,
 // errUnreadable means that nothing was written, so the connection is still usable.
 var errUnreadable = errors.New("the start of the payload is unreadable")
 
-// streamPayload copies a payload from the disk to writer in segments. It does not
+// streamPayload copies a payload from the disk to writer in segments of readBytes. It does not
 // hash the payload: the receiver does. The frame header stays out of the buffer,
 // because the kernel's copy is slow if it is not aligned with the file's pages.
-func streamPayload(writer countingStream, message scheduler.Message, length int, readSegment func(offset int, segment []byte) error) error {
-	header, buffer := appendMessage(nil, message, length), buffers.GetBuffer(min(length, segmentBytes))
+func streamPayload(writer countingStream, message scheduler.Message, length, readBytes int, readSegment func(offset int, segment []byte) error) error {
+	header, buffer := appendMessage(nil, message, length), buffers.GetBuffer(min(length, readBytes))
 	defer buffers.PutBuffer(buffer)
 	for offset := 0; offset < length; header = nil {
 		segment := buffer[:min(len(buffer), length-offset)]

@@ -32,7 +32,7 @@ type Status struct {
 	Durable bool
 	// MemoryBytes is the size of the memory copy, or 0 without one.
 	MemoryBytes int64
-	// UnwrittenBytes is the size of the verified blocks that are only in memory.
+	// UnwrittenBytes is the size of the verified blocks that are only in memory, or only in the coded log.
 	UnwrittenBytes int64
 	// Err is the last write or fsync error, until a later fsync succeeds.
 	Err error
@@ -61,6 +61,7 @@ type blockTable struct {
 	corruptBlockCount int
 	durability        durability
 	memory            memoryState
+	log               logState
 	closed            bool
 	generation        uint64
 	// changed is closed at the next state change, and is nil with no waiter.
@@ -123,7 +124,7 @@ func (t *blockTable) GetStatus() Status {
 		CorruptBlockCount: t.corruptBlockCount,
 		Complete:          t.isCompleteLocked(),
 		Durable:           t.isDurableLocked(),
-		UnwrittenBytes:    t.memory.unwrittenBytes,
+		UnwrittenBytes:    t.memory.unwrittenBytes + t.log.byteCount,
 		Err:               t.durability.lastErr,
 	}
 	if t.memory.phase != memoryAbsent {
@@ -150,9 +151,9 @@ func (t *blockTable) WaitDurable(ctx context.Context) error {
 	return t.waitUntil(ctx, t.isDurableLocked)
 }
 
-// getUnwrittenBytesLocked returns the size of the blocks that are neither in the disk's files nor deferred.
+// getUnwrittenBytesLocked returns the size of the blocks that are neither in the disk's files nor in the log.
 func (t *blockTable) getUnwrittenBytesLocked() int64 {
-	return t.getMissingBytesLocked() + t.memory.unwrittenBytes - t.memory.deferredBytes
+	return t.getMissingBytesLocked() + t.memory.unwrittenBytes
 }
 
 func (t *blockTable) getMissingBytesLocked() int64 { return t.manifest.TotalBytes() - t.verifiedBytes }
@@ -162,14 +163,19 @@ func (t *blockTable) isReadableLocked() bool {
 }
 
 func (t *blockTable) isCompleteLocked() bool {
-	if t.memory.phase == memoryAbsent || t.memory.isWriteBuffer {
-		return t.isDurableLocked() || t.memory.isRecoverable && !t.closed
-	}
-	return t.memory.isLoadable() && t.getMissingBytesLocked() == 0 && !t.closed
+	isStored := t.memory.phase == memoryActive || t.memory.phase == memoryAbsent && t.durability.isSynced()
+	return isStored && t.getMissingBytesLocked() == 0 && !t.closed
 }
 
 func (t *blockTable) isDurableLocked() bool {
-	return t.getMissingBytesLocked() == 0 && t.memory.unwrittenBytes == 0 && t.durability.isSynced() && !t.closed
+	return t.getUnwrittenBytesLocked() == 0 && t.log.byteCount == 0 && t.durability.isSynced() && !t.closed
+}
+
+// usesOnlyFiles reports whether no block is read from memory or the coded log.
+func (t *blockTable) usesOnlyFiles() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.memory.phase == memoryAbsent && t.log.byteCount == 0
 }
 
 func (t *blockTable) isPending(index int) bool {
@@ -221,13 +227,14 @@ func (t *blockTable) waitUntil(ctx context.Context, condition func() bool) error
 }
 
 // updateState runs change under mutex. It wakes the waiters only when the
-// version has all blocks, has abandoned its memory copy or is closed, not for every block of a transfer.
+// version has all blocks, has given up its memory copy or log, or is closed, not for every block of a transfer.
 func (t *blockTable) updateState(change func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	change()
 	t.generation++
-	if t.changed != nil && (t.closed || t.isReadableLocked() || t.memory.phase == memoryAbandoned) {
+	t.log.hasCounted = t.log.hasCounted || t.isCompleteLocked()
+	if t.changed != nil && (t.closed || t.isReadableLocked() || t.memory.phase == memoryAbandoned || t.log.isDiscarded) {
 		close(t.changed)
 		t.changed = nil
 	}
@@ -299,7 +306,8 @@ func (t *blockTable) markMissingLocked(index int) (hasChanged bool) {
 		t.abandonMemoryLocked()
 		t.memory.workReady.Notify()
 	}
-	t.presumedIntact, t.memory.isRecoverable = false, false
+	t.removeFromLogLocked(index)
+	t.presumedIntact = false
 	t.lossCount++
 	return true
 }

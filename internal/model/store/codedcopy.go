@@ -1,42 +1,58 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/bufferpool"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
-const maxReplayInterval = time.Minute
+const (
+	maxReplayInterval = time.Minute
+	// logWriteBackLaneCount writers decode as fast as a disk of 3 GB/s writes, although each waits for its own fsyncs.
+	logWriteBackLaneCount = 8
+)
 
-// WriteDecodedBlock is WriteHashedBlock for a block that the caller has decoded from coded and base. A version with
-// a write buffer logs coded, and defers the write-back of the block until it is complete. base may be nil.
+// EnableCodedLogs must precede the first call of Stage. While isPermitted returns true, a version's coded blocks go to
+// a log, from which they are decoded into the files only after the version is complete.
+func (s *Store) EnableCodedLogs(isPermitted func() bool) { s.canLogBlocks = isPermitted }
+
+// WriteDecodedBlock is WriteHashedBlock for a block that the caller has decoded from coded and base. base may be nil.
 func (s *Store) WriteDecodedBlock(v *Version, index int, block manifest.HashedBlock, base *Version, coded []byte) error {
-	isLoggable := s.memory.IsWriteBuffer && s.memory.CanLogBlocks() && base != nil && len(coded)*minLoggedRatio <= len(block.Bytes()) &&
-		checkBlockIndex(v.manifest, index) == nil && v.manifest.MatchesHashedBlock(index, block) &&
-		v.getMemoryPhase() == memoryActive && !v.HasBlock(index)
-	if isLoggable && s.logBlock(v, index, base, coded) && v.writeToMemory(index, block.Bytes(), true) {
+	isLoggable := s.canLogBlocks() && float64(len(coded)) <= maxLoggedShare*float64(len(block.Bytes())) &&
+		checkBlockIndex(v.manifest, index) == nil && v.manifest.MatchesHashedBlock(index, block) && v.canLogBlock(index)
+	if isLoggable && s.logBlock(v, index, base, coded) && v.markLogged(index) {
 		return nil
 	}
 	return v.WriteHashedBlock(index, block)
 }
 
 func (s *Store) logBlock(v *Version, index int, base *Version, coded []byte) (isLogged bool) {
-	baseDigest := base.manifest.Digest()
+	var baseDigest core.Digest
+	if base != nil {
+		baseDigest = base.manifest.Digest()
+	}
 	isLogged, err := v.codedLog.appendBlock(index, baseDigest, coded, func() {
 		spareBytes, err := s.GetSpareBytes()
 		s.baseMutex.Lock()
 		defer s.baseMutex.Unlock()
-		if stored, _ := s.Lookup(baseDigest); stored == base && base.GetStatus().Durable && err == nil && spareBytes >= v.manifest.TotalBytes() {
+		stored, _ := s.Lookup(baseDigest)
+		if stored == base && (base == nil || base.GetStatus().Durable) && err == nil && spareBytes >= v.manifest.TotalBytes() {
+			v.codedLog.baseVersion = base
 			v.codedLog.base.Store(&baseDigest)
 		}
 	})
 	if err != nil {
-		v.faults.abandonMemory(v.faults.recordWriteError(err))
+		_ = v.faults.recordWriteError(err) // The block's file is tried next.
+		v.discardLog()
 	}
 	return isLogged
 }
@@ -46,7 +62,7 @@ func (s *Store) forgetVersion(digest core.Digest) error {
 	s.baseMutex.Lock()
 	defer s.baseMutex.Unlock()
 	for _, dependent := range s.List() {
-		if dependent.codedLog.hasBase(digest) && !dependent.cancelCodedCopy() {
+		if dependent.codedLog.hasBase(digest) && !dependent.discardLog() {
 			return fmt.Errorf("%w: it is the base of version %s until that is written to the disk", ErrInUse, dependent.manifest.Digest().Short())
 		}
 	}
@@ -56,68 +72,99 @@ func (s *Store) forgetVersion(digest core.Digest) error {
 	return nil
 }
 
-// cancelCodedCopy keeps the log from ever counting as a copy. It reports false if that is too late.
-func (t *blockTable) cancelCodedCopy() (isCancelled bool) {
-	t.updateState(func() {
-		if isCancelled = !t.memory.hasCountedLog || t.isDurableLocked(); !t.memory.hasCountedLog {
-			t.abandonMemoryLocked()
-		}
-	})
-	return isCancelled
-}
-
-// countLogIfDurable makes the version complete once each block is fsynced in the log or in its file, and starts the deferred write-back.
-func (t *blockTable) countLogIfDurable() {
-	t.mutex.Lock()
-	isDurable := t.isLogDurableLocked()
-	t.mutex.Unlock()
-	if isDurable {
-		t.updateState(func() {
-			if t.isLogDurableLocked() {
-				t.memory.isRecoverable, t.memory.hasCountedLog = true, true
-				t.memory.resumeDeferredBlocks()
-			}
-		})
-	}
-}
-
-func (t *blockTable) isLogDurableLocked() bool {
-	return t.memory.deferredBytes > 0 && t.getUnwrittenBytesLocked() == 0 && t.durability.isSynced()
-}
-
-// maintainLog removes the log once the files are durable, or once it cannot come to count as a copy.
+// maintainLog writes the log's blocks to the files once the version is complete, and removes the log once those are durable.
 // Until then it restores from the log the blocks that the version lacks, as after the repair of a corrupt base.
 func (v *Version) maintainLog(ctx context.Context) {
-	isUnused := func() bool {
-		return v.isDurableLocked() || !v.blockTable.memory.hasCountedLog && v.blockTable.memory.phase != memoryActive
+	var hasLoggedBlocks, isUnused bool
+	hasWork := func() bool {
+		hasLoggedBlocks, isUnused = v.log.hasCounted && v.log.byteCount > 0, v.isDurableLocked() || v.log.isDiscarded
+		return hasLoggedBlocks || isUnused
 	}
 	for delay := (backoff.Backoff{Min: syncRetryDelay, Max: maxReplayInterval}); ctx.Err() == nil; {
 		waitCtx, cancel := context.WithTimeout(ctx, delay.Next())
-		err := v.waitUntil(waitCtx, isUnused)
+		err := v.waitUntil(waitCtx, hasWork)
 		cancel()
 		switch {
-		case err == nil:
-			v.codedLog.remove()
-			return
 		case errors.Is(err, ErrClosed):
 			return
+		case isUnused:
+			v.codedLog.remove()
+			return
+		case hasLoggedBlocks:
+			if err := v.writeBackLog(ctx); err != nil {
+				_ = backoff.Sleep(ctx, syncRetryDelay) // The error is in Status.Err.
+			}
 		case v.canRestoreFromLog():
 			v.replayLog(ctx)
 		}
 	}
 }
 
+func (v *Version) writeBackLog(ctx context.Context) error {
+	var buffers bufferpool.Pool
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(logWriteBackLaneCount)
+	for _, run := range listSpans(v.manifest, max(writeBackRunBytes, v.manifest.BlockSize())) {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			return buffers.UseBuffer(v.manifest.BlockSize(), func(buffer []byte) error { return v.writeBackLoggedBlocks(run.blocks, buffer) })
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	v.updateState(func() { v.durability.lastErr = nil })
+	// This finds a deleted file while the log can still restore it.
+	return v.layout.repair(ctx)
+}
+
+// writeBackLoggedBlocks decodes, verifies, writes and fsyncs the logged ones of a run of one file's blocks.
+func (v *Version) writeBackLoggedBlocks(blocks manifest.BlockRange, buffer []byte) error {
+	var written []int
+	for index := blocks.Start; index < blocks.End; index++ {
+		if !v.IsLogged(index) {
+			continue
+		}
+		err := v.readVerifiedBlock(index, buffer)
+		if needsFetch(err) {
+			v.codedLog.requestBaseScrub()
+			continue
+		}
+		if err == nil {
+			err = v.writeToDisk(index, buffer[:v.manifest.BlockLength(index)])
+		}
+		if err != nil {
+			return err
+		}
+		written = append(written, index)
+	}
+	if len(written) == 0 {
+		return nil
+	}
+	if err := v.files.syncPaths([]string{v.files.getPath(v.manifest.LocateBlock(blocks.Start).FileIndex)}); err != nil {
+		return v.faults.recordWriteError(err)
+	}
+	v.updateState(func() {
+		for _, index := range written {
+			v.removeFromLogLocked(index)
+		}
+	})
+	return nil
+}
+
 // canRestoreFromLog reports whether the version has lost blocks that its log and an intact base may have.
 func (v *Version) canRestoreFromLog() bool {
 	v.mutex.Lock()
-	hasLostBlocks := v.blockTable.memory.hasCountedLog && v.getMissingBytesLocked() > 0 && v.pending.None()
+	hasLostBlocks := v.log.hasCounted && v.getMissingBytesLocked() > 0 && v.pending.None()
 	v.mutex.Unlock()
 	baseDigest := v.codedLog.base.Load()
 	if !hasLostBlocks || baseDigest == nil {
 		return false
 	}
 	base, found := v.lookupVersion(*baseDigest)
-	return found && base.GetStatus().Durable
+	return baseDigest.IsZero() || found && base.GetStatus().Durable
 }
 
 // replayLog writes the log's blocks that are not verified. It retries while the disk fails.

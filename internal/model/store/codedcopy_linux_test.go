@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/codec"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -44,16 +44,44 @@ func newCodedRelease(t *testing.T) codedRelease {
 // stageBlocks stores the base, and then the first blockCount blocks of the target with their coded forms.
 func (r codedRelease) stageBlocks(t *testing.T, s *store.Store, blockCount int, beforeWrites func()) *store.Version {
 	t.Helper()
-	base, version := storeModel(t, s, r.base), stageModel(t, s, r.target)
+	storeModel(t, s, r.base)
+	version := stageModel(t, s, r.target)
 	beforeWrites()
 	for index := range blockCount {
-		data := r.target.getBlock(index)
-		coded, err := r.encoder.EncodeBlock(nil, r.target.LocateBlock(index), data)
-		require.NoError(t, err)
-		require.Less(t, len(coded), len(data)/2)
-		require.NoError(t, s.WriteDecodedBlock(version, index, r.target.Algorithm().HashBlock(data), base, coded))
+		require.NoError(t, r.writeBlock(t, s, index))
 	}
 	return version
+}
+
+func (r codedRelease) writeBlock(t *testing.T, s *store.Store, index int) error {
+	t.Helper()
+	version, _ := s.Lookup(r.target.Digest())
+	base, _ := s.Lookup(r.base.Digest())
+	data := r.target.getBlock(index)
+	coded, err := r.encoder.EncodeBlock(nil, r.target.LocateBlock(index), data)
+	require.NoError(t, err)
+	require.Less(t, len(coded), len(data)/2)
+	return s.WriteDecodedBlock(version, index, r.target.Algorithm().HashBlock(data), base, coded)
+}
+
+// logFixture is a store that logs coded blocks, on a disk with faults.
+type logFixture struct {
+	*store.Store
+	directory string
+	disk      *faultdisk.Disk
+}
+
+func openLogStore(t *testing.T) *logFixture {
+	t.Helper()
+	f := &logFixture{directory: t.TempDir(), disk: faultdisk.New()}
+	f.open(t, f.disk)
+	return f
+}
+
+func (f *logFixture) open(t *testing.T, fileSystem disk.FS) {
+	t.Helper()
+	f.Store = openStore(t, f.directory, store.Options{FS: fileSystem})
+	f.EnableCodedLogs(func() bool { return true })
 }
 
 func listCodedLogs(t *testing.T, version *store.Version) []string {
@@ -64,13 +92,8 @@ func listCodedLogs(t *testing.T, version *store.Version) []string {
 }
 
 func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
-	release, f := newCodedRelease(t), &memoryFixture{directory: t.TempDir()}
-	fileSystem := &gatedDisk{
-		volatileDisk: newVolatileDisk(), writeGate: make(chan struct{}), ungatedPath: filepath.Join(f.directory, "versions", release.base.Digest().String()),
-	}
-	f.open(t, fileSystem, true)
-	version := release.stageBlocks(t, f.Store, release.target.BlockCount(), func() {})
-	waitUntil(t, func() bool { return version.GetStatus().Complete })
+	release := newCodedRelease(t)
+	f, fileSystem, version, resume := release.stageUntilWriteBack(t)
 	require.False(t, version.GetStatus().Durable)
 	require.ErrorIs(t, f.Remove(release.base.Digest()), store.ErrInUse)
 
@@ -109,15 +132,15 @@ func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
 		waitUntil(t, func() bool { return restored.GetStatus().Durable })
 	})
 
-	close(fileSystem.writeGate)
-	f.waitForRelease(t, version)
+	resume()
+	waitUntil(t, func() bool { return version.GetStatus().Durable })
 	waitUntil(t, func() bool { return len(listCodedLogs(t, version)) == 0 })
 	require.NoError(t, f.Remove(release.base.Digest()))
 	require.Empty(t, listMissingBlocks(stageModel(t, fileSystem.openAfterPowerLoss(t, f.directory), release.target)))
 }
 
 func TestCodedLogDoesNotCountAfterAFailedSync(t *testing.T) {
-	release, f := newCodedRelease(t), openMemoryStore(t, true)
+	release, f := newCodedRelease(t), openLogStore(t)
 	version := release.stageBlocks(t, f.Store, release.target.BlockCount(), func() { f.disk.SetFaults(faultdisk.Faults{FailSync: true}) })
 	waitUntil(t, func() bool { return len(listCodedLogs(t, version)) == 0 })
 	require.Never(t, func() bool { return version.GetStatus().Complete }, 100*time.Millisecond, time.Millisecond)
@@ -127,7 +150,7 @@ func TestCodedLogDoesNotCountAfterAFailedSync(t *testing.T) {
 }
 
 func TestRemovalOfTheBaseDuringAPushEndsTheLog(t *testing.T) {
-	release, f := newCodedRelease(t), openMemoryStore(t, true)
+	release, f := newCodedRelease(t), openLogStore(t)
 	version := release.stageBlocks(t, f.Store, 3, func() {})
 	require.Len(t, listCodedLogs(t, version), 1)
 	require.NoError(t, f.Remove(release.base.Digest()))
@@ -137,11 +160,79 @@ func TestRemovalOfTheBaseDuringAPushEndsTheLog(t *testing.T) {
 
 func TestNoCodedLogIsWrittenUntilItIsPermitted(t *testing.T) {
 	release, s := newCodedRelease(t), openStore(t, t.TempDir(), store.Options{})
-	s.EnableMemory(store.MemoryOptions{
-		Owner: "test", IsWriteBuffer: true, CanLogBlocks: func() bool { return false },
-		Reserve: func(context.Context, *manifest.Manifest) func() { return func() {} },
-	})
+	s.EnableCodedLogs(func() bool { return false })
 	version := release.stageBlocks(t, s, 3, func() {})
-	require.Positive(t, version.GetStatus().MemoryBytes)
+	require.Zero(t, version.GetStatus().UnwrittenBytes)
 	require.Empty(t, listCodedLogs(t, version))
+}
+
+func TestLoggedBlocksAreReadableBeforeTheirWriteBack(t *testing.T) {
+	release, f := newCodedRelease(t), openLogStore(t)
+	version := release.stageBlocks(t, f.Store, 3, func() {})
+	require.True(t, version.IsLogged(1))
+	require.NoError(t, version.VerifyBlock(1))
+	extent := release.target.LocateBlock(1)
+	extent.Offset -= 1000
+	data, err := version.ReadExtent(extent, make([]byte, extent.Length))
+	require.NoError(t, err)
+	require.Equal(t, release.target.contents[release.target.Files()[extent.FileIndex].Path][extent.Offset:][:extent.Length], data)
+}
+
+func TestFullDiskDuringAPushDiscardsTheLog(t *testing.T) {
+	release, f := newCodedRelease(t), openLogStore(t)
+	version := release.stageBlocks(t, f.Store, 3, func() {})
+	f.disk.SetFaults(faultdisk.Faults{Full: true})
+	require.ErrorIs(t, release.writeBlock(t, f.Store, 3), store.ErrNoSpace)
+	waitUntil(t, func() bool { return len(listCodedLogs(t, version)) == 0 })
+	f.disk.SetFaults(faultdisk.Faults{})
+	completeVersion(t, version, release.target)
+}
+
+// stageUntilWriteBack returns a complete version whose write-back waits for resume.
+func (r codedRelease) stageUntilWriteBack(t *testing.T) (_ *logFixture, _ *gatedDisk, _ *store.Version, resume func()) {
+	t.Helper()
+	f := &logFixture{directory: t.TempDir()}
+	fileSystem := &gatedDisk{
+		volatileDisk: newVolatileDisk(), writeGate: make(chan struct{}), ungatedPath: filepath.Join(f.directory, "versions", r.base.Digest().String()),
+	}
+	f.open(t, fileSystem)
+	version := r.stageBlocks(t, f.Store, r.target.BlockCount(), func() {})
+	waitUntil(t, func() bool { return version.GetStatus().Complete })
+	return f, fileSystem, version, func() { close(fileSystem.writeGate) }
+}
+
+func TestLoggedVersionStaysCompleteWhileItsWriteBackFails(t *testing.T) {
+	for name, faults := range map[string]faultdisk.Faults{"full": {Full: true}, "failing fsync": {FailSync: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			release := newCodedRelease(t)
+			f, fileSystem, version, resume := release.stageUntilWriteBack(t)
+			fileSystem.SetFaults(faults)
+			resume()
+			waitUntil(t, func() bool { return version.GetStatus().Err != nil })
+			require.True(t, version.GetStatus().Complete)
+			require.ErrorIs(t, f.Remove(release.base.Digest()), store.ErrInUse)
+			require.Empty(t, listMissingBlocks(stageModel(t, fileSystem.openAfterPowerLoss(t, f.directory), release.target)))
+
+			fileSystem.SetFaults(faultdisk.Faults{})
+			waitUntil(t, func() bool { return version.GetStatus().Durable && version.GetStatus().Err == nil })
+			completeVersion(t, version, release.target)
+		})
+	}
+}
+
+func TestLogOutlastsABaseThatIsCorruptDuringTheWriteBack(t *testing.T) {
+	release := newCodedRelease(t)
+	f, _, version, resume := release.stageUntilWriteBack(t)
+	require.NoError(t, faultdisk.CorruptVersion(f.directory, release.base.Digest(), release.base.BlockCount()))
+	resume()
+	waitUntil(t, func() bool { return version.GetStatus().UnwrittenBytes == 0 })
+	require.NotEmpty(t, listMissingBlocks(version))
+	require.Len(t, listCodedLogs(t, version), 1)
+
+	base := stageModel(t, f.Store, release.base)
+	require.NoError(t, base.Reverify(t.Context()))
+	completeVersion(t, base, release.base)
+	waitUntil(t, func() bool { return version.GetStatus().Durable })
+	completeVersion(t, version, release.target)
 }

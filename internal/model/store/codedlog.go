@@ -22,24 +22,28 @@ import (
 )
 
 const (
-	// codedLogPrefix and the digest of the base are the log's name in a version's directory.
+	// codedLogPrefix and the digest of the base, or zeros, are the log's name in a version's directory.
 	codedLogPrefix = "coded-"
 	// A record is the block's index and the coded length, as big-endian uint32 values, and then the coded block.
 	// It needs no checksum, because the decoded block is verified.
 	recordHeaderBytes = 8
-	// minLoggedRatio is the least ratio of a block's length to its coded length at which logging it first pays.
-	minLoggedRatio = 2
+	// maxLoggedShare is the largest share of a block's length at which logging its coded form first pays.
+	maxLoggedShare = 0.75
 )
 
 // ErrInUse means that a version is the base of another one that is not yet written whole.
 var ErrInUse = errors.New("version is in use")
 
-// codedLog holds a version's blocks as they were coded against one base. With that base it is a durable copy
-// that the disk can write several times sooner than the files. It is deleted once the files are durable.
+// codedLog holds a version's blocks as they were coded against one base, or none. With that base it is a durable copy
+// that the disk can write sooner than the files, and that needs no memory. It is deleted once the files are durable.
 type codedLog struct {
 	files *fileSet
 	// base is nil unless the log exists.
 	base atomic.Pointer[core.Digest]
+	// baseVersion, which may be nil, and the record of a block are set before the block's table calls it logged.
+	baseVersion *Version
+	records     []disk.Range
+	buffers     bufferpool.Pool
 	// file is nil unless this process has created the log, and has not closed it.
 	file atomic.Pointer[disk.File]
 
@@ -87,11 +91,15 @@ func (l *codedLog) appendBlock(index int, base core.Digest, coded []byte, select
 				l.isEnded = true
 				return false, err
 			}
+			l.records = make([]disk.Range, l.files.manifest.BlockCount())
 			l.file.Store(&file)
 		}
 	}
 	if l.isEnded || !l.hasBase(base) {
 		return false, nil
+	}
+	if l.records[index].Length > 0 {
+		return false, nil // The record is a concurrent duplicate's, or was found corrupt.
 	}
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(index)), uint32(len(coded)))
 	for _, data := range [][]byte{header, coded} {
@@ -101,7 +109,37 @@ func (l *codedLog) appendBlock(index int, base core.Digest, coded []byte, select
 		}
 		l.size += int64(len(data))
 	}
+	l.records[index] = disk.Range{Offset: l.size - int64(len(coded)), Length: int64(len(coded))}
 	return true, nil
+}
+
+// readPart decodes a block that this process has logged, and copies the bytes at offset in it to buffer.
+func (l *codedLog) readPart(index int, offset int64, buffer []byte) error {
+	file, record := l.file.Load(), l.records[index]
+	if file == nil {
+		return ErrClosed
+	}
+	coded, data := l.buffers.GetBuffer(int(record.Length)), buffer
+	defer l.buffers.PutBuffer(coded)
+	if _, err := (*file).ReadAt(coded, record.Offset); err != nil {
+		return err
+	}
+	if length := l.files.manifest.BlockLength(index); len(buffer) < length {
+		data = l.buffers.GetBuffer(length)
+		defer l.buffers.PutBuffer(data)
+		defer copy(buffer, data[offset:])
+	}
+	if l.baseVersion == nil {
+		return codec.DecodeBlock(data, coded, nil)
+	}
+	return codec.DecodeBlock(data, coded, l.baseVersion)
+}
+
+// requestBaseScrub follows a block that did not decode to its content.
+func (l *codedLog) requestBaseScrub() {
+	if l.baseVersion != nil {
+		l.baseVersion.RequestScrub()
+	}
 }
 
 // sync makes the records and the log's name durable.
@@ -120,6 +158,7 @@ func (l *codedLog) close() {
 	l.turn <- struct{}{}
 	defer func() { <-l.turn }()
 	l.isEnded = true
+	l.buffers.Clear()
 	if file := l.file.Swap(nil); file != nil {
 		_ = (*file).Close() // Durability depends on the result of fsync.
 	}
@@ -135,12 +174,16 @@ func (l *codedLog) remove() {
 // replay decodes the log's blocks that are not stored, and passes them to write, which verifies them. A torn or corrupt record is no error.
 func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, isStored func(index int) bool, write func(index int, data []byte) error) error {
 	m := l.files.manifest
-	base := &fileSet{fs: l.files.fs, directory: filepath.Join(filepath.Dir(l.files.directory), baseDigest.String()), handles: l.files.handles}
-	var err error
-	if base.manifest, err = readManifest(base.fs, base.directory, baseDigest); err != nil {
-		return fmt.Errorf("base %s: %w", baseDigest.Short(), err)
+	var baseReader manifest.ModelReader
+	if !baseDigest.IsZero() {
+		base := &fileSet{fs: l.files.fs, directory: filepath.Join(filepath.Dir(l.files.directory), baseDigest.String()), handles: l.files.handles}
+		var err error
+		if base.manifest, err = readManifest(base.fs, base.directory, baseDigest); err != nil {
+			return fmt.Errorf("base %s: %w", baseDigest.Short(), err)
+		}
+		defer base.close()
+		baseReader = uncheckedReader{base}
 	}
-	defer base.close()
 	return disk.UseFile(l.files.fs, l.getPath(baseDigest), os.O_RDONLY, func(file disk.File) error {
 		var buffers bufferpool.Pool
 		group, ctx := errgroup.WithContext(ctx)
@@ -156,7 +199,7 @@ func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, isStored 
 			}
 			group.Go(func() error {
 				return buffers.UseBuffer(m.BlockLength(index), func(data []byte) error {
-					if codec.DecodeBlock(data, coded, uncheckedReader{base}) != nil {
+					if codec.DecodeBlock(data, coded, baseReader) != nil {
 						return nil //nolint:nilerr // The block stays missing, and a peer supplies it.
 					}
 					if err := write(index, data); !errors.Is(err, ErrCorrupt) {

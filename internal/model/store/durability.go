@@ -86,7 +86,8 @@ func (d *durability) requestSyncIfDue(unwrittenBytes int64) {
 func (d *durability) beginSync() (blocks *bitset.BitSet, includesLayout bool) {
 	blocks, includesLayout = d.dirty.Clone(), d.isLayoutDirty
 	d.dirty.ClearAll()
-	d.dirtyBytes, d.syncDeadline, d.isLayoutDirty, d.isSyncing = 0, time.Time{}, false, true
+	// A request that was already served must not make a complete version incomplete.
+	d.dirtyBytes, d.syncDeadline, d.isLayoutDirty, d.isSyncing = 0, time.Time{}, false, !d.isSynced()
 	return blocks, includesLayout
 }
 

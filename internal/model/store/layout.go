@@ -33,7 +33,7 @@ func (l *fileLayout) close() {
 
 // repair restores the manifest and the files' existence and sizes, and
 // removes everything else. Blocks that were in a deleted file, or past the end of
-// a truncated one, become missing, unless memory has them.
+// a truncated one, become missing, unless memory or the coded log has them.
 func (l *fileLayout) repair(ctx context.Context) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -64,7 +64,7 @@ func (l *fileLayout) repairLocked(ctx context.Context) error {
 func (l *fileLayout) markRangeLost(blocks manifest.BlockRange) {
 	cause := errors.New("the file was deleted or truncated")
 	for index := blocks.Start; index < blocks.End; index++ {
-		if !l.table.repeatWriteBack(index) && l.table.HasBlock(index) {
+		if !l.table.repeatWriteBack(index) && l.table.isWritten(index) {
 			_ = l.faults.recordCorruption(index, cause)
 		}
 	}

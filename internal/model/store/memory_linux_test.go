@@ -27,17 +27,17 @@ type memoryFixture struct {
 	reservedCount atomic.Int32
 }
 
-func openMemoryStore(t *testing.T, isWriteBuffer bool) *memoryFixture {
+func openMemoryStore(t *testing.T) *memoryFixture {
 	t.Helper()
 	f := &memoryFixture{directory: t.TempDir(), disk: faultdisk.New()}
-	f.open(t, f.disk, isWriteBuffer)
+	f.open(t, f.disk)
 	return f
 }
 
-func (f *memoryFixture) open(t *testing.T, fileSystem disk.FS, isWriteBuffer bool) {
+func (f *memoryFixture) open(t *testing.T, fileSystem disk.FS) {
 	t.Helper()
 	f.Store = openStore(t, f.directory, store.Options{FS: fileSystem})
-	f.EnableMemory(store.MemoryOptions{Owner: "test", IsWriteBuffer: isWriteBuffer, CanLogBlocks: func() bool { return isWriteBuffer }, Reserve: func(context.Context, *manifest.Manifest) func() {
+	f.EnableMemory(store.MemoryOptions{Owner: "test", Reserve: func(context.Context, *manifest.Manifest) func() {
 		f.reservedCount.Add(1)
 		return func() { f.reservedCount.Add(-1) }
 	}})
@@ -80,7 +80,7 @@ func TestMemoryCopyIsCompleteWhileTheDiskFails(t *testing.T) {
 	for name, faults := range map[string]faultdisk.Faults{"full": {Full: true}, "failing fsync": {FailSync: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, m := openMemoryStore(t, false), newModel(t, 1)
+			f, m := openMemoryStore(t), newModel(t, 1)
 			version := stageModel(t, f.Store, m)
 			f.disk.SetFaults(faults)
 			writeBlocks(t, version, m, listMissingBlocks(version)...)
@@ -103,21 +103,10 @@ func TestMemoryCopyIsCompleteWhileTheDiskFails(t *testing.T) {
 	}
 }
 
-func TestWriteBufferIsCompleteOnlyWhenDurable(t *testing.T) {
-	f, m := openMemoryStore(t, true), newModel(t, 1)
-	version := stageModel(t, f.Store, m)
-	f.disk.SetFaults(faultdisk.Faults{FailSync: true})
-	writeBlocks(t, version, m, listMissingBlocks(version)...)
-	require.Never(t, func() bool { return version.GetStatus().Complete }, 100*time.Millisecond, time.Millisecond)
-	f.disk.SetFaults(faultdisk.Faults{})
-	f.requireDurable(t, version, m)
-	f.waitForRelease(t, version)
-}
-
 func TestPowerLossBeforeAndAfterWriteBack(t *testing.T) {
 	fileSystem, m := &gatedDisk{volatileDisk: newVolatileDisk(), writeGate: make(chan struct{})}, newModel(t, 1)
 	f := &memoryFixture{directory: t.TempDir()}
-	f.open(t, fileSystem, false)
+	f.open(t, fileSystem)
 	version := stageModel(t, f.Store, m)
 	completeVersion(t, version, m)
 	require.False(t, version.GetStatus().Durable)
@@ -162,7 +151,7 @@ func (f gatedFile) WriteAt(data []byte, offset int64) (int, error) {
 func TestVersionContinuesOnTheDiskWhenMemoryFails(t *testing.T) {
 	for name, faults := range map[string]faultdisk.Faults{"exhausted": {FullMemory: true}, "corrupting": {CorruptWrites: true}} {
 		t.Run(name, func(t *testing.T) {
-			f, m := openMemoryStore(t, false), newModel(t, 1)
+			f, m := openMemoryStore(t), newModel(t, 1)
 			version := stageModel(t, f.Store, m)
 			writeBlocks(t, version, m, 0, 1, 2, 3)
 			f.disk.SetFaults(faults)
@@ -208,7 +197,7 @@ func TestDamagedMemoryIsNeitherLoadedNorWrittenBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, m := openMemoryStore(t, false), newModel(t, 1)
+			f, m := openMemoryStore(t), newModel(t, 1)
 			version := f.stageWithoutWriteBack(t, m)
 			snapshot, err := version.PrepareLoad(t.Context())
 			require.NoError(t, err)
@@ -240,7 +229,7 @@ func TestDiskIsRepairedFromMemory(t *testing.T) {
 		"modified": func(path string) error { return os.WriteFile(path, make([]byte, 20*blockSize+7), 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, m := openMemoryStore(t, false), newModel(t, 1)
+			f, m := openMemoryStore(t), newModel(t, 1)
 			version := storeModel(t, f.Store, m)
 			f.requireDurable(t, version, m)
 			require.NoError(t, damage(f.getDiskPath(m)))
@@ -252,7 +241,7 @@ func TestDiskIsRepairedFromMemory(t *testing.T) {
 }
 
 func TestPinDefersTheReleaseAndALoadedEngineSurvivesIt(t *testing.T) {
-	f, m := openMemoryStore(t, false), newModel(t, 1)
+	f, m := openMemoryStore(t), newModel(t, 1)
 	version := storeModel(t, f.Store, m)
 	unpin := version.PinDirectory()
 	snapshot, err := version.PrepareLoad(t.Context())
@@ -273,7 +262,7 @@ func TestPinDefersTheReleaseAndALoadedEngineSurvivesIt(t *testing.T) {
 }
 
 func TestRemovalAndCloseFreeTheMemory(t *testing.T) {
-	f, removed, kept := openMemoryStore(t, false), newModel(t, 1), newModel(t, 2)
+	f, removed, kept := openMemoryStore(t), newModel(t, 1), newModel(t, 2)
 	storeModel(t, f.Store, removed)
 	f.stageWithoutWriteBack(t, kept)
 	paths := []string{f.getMemoryPath(t, removed), f.getMemoryPath(t, kept)}
@@ -290,7 +279,7 @@ func TestSharedFileIsCopiedToMemoryAndNotRewritten(t *testing.T) {
 	shared, options := generateBytes(1, 3<<20), manifest.Options{BlockSize: 64 << 10}
 	first := buildModel(t, options, map[string][]byte{weightsPath: shared, "config.json": {1}})
 	second := buildModel(t, options, map[string][]byte{weightsPath: shared, "config.json": {2}})
-	f := openMemoryStore(t, false)
+	f := openMemoryStore(t)
 	f.requireDurable(t, storeModel(t, f.Store, first), first)
 	before, err := os.Stat(f.getDiskPath(first))
 	require.NoError(t, err)
@@ -307,7 +296,7 @@ func TestSharedFileIsCopiedToMemoryAndNotRewritten(t *testing.T) {
 }
 
 func TestConcurrentWritesOfOneLargeFileNeedNoSecondHash(t *testing.T) {
-	f := openMemoryStore(t, false)
+	f := openMemoryStore(t)
 	m := buildModel(t, manifest.Options{BlockSize: 1 << 20}, map[string][]byte{weightsPath: generateBytes(1, 37<<20+5)})
 	version := stageModel(t, f.Store, m)
 	var group errgroup.Group

@@ -32,16 +32,12 @@ const (
 )
 
 // MemoryOptions make a store write each new version to shared memory, and from there to the disk.
+// A verified memory copy is complete, and stays until Version.ReleaseMemory.
 type MemoryOptions struct {
 	// Owner is part of the name of each directory in shared memory.
 	Owner core.Role
 	// Reserve returns nil if the version must not use memory. The store calls release when it frees that memory.
 	Reserve func(ctx context.Context, m *manifest.Manifest) (release func())
-	// IsWriteBuffer means that a version is complete only once it is durable, which also frees its memory.
-	// Otherwise a verified memory copy is complete, and stays until Version.ReleaseMemory.
-	IsWriteBuffer bool
-	// CanLogBlocks is required with IsWriteBuffer. While it is false, no block goes to a coded log.
-	CanLogBlocks func() bool
 }
 
 // EnableMemory must precede the first call of Stage. It frees the memory that a killed process has left.

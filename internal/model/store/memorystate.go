@@ -21,9 +21,7 @@ const (
 
 // memoryState records what a version's memory copy holds. It does no I/O. The blockTable's mutex guards it.
 type memoryState struct {
-	phase memoryPhase
-	// isWriteBuffer is that of MemoryOptions.
-	isWriteBuffer      bool
+	phase              memoryPhase
 	isReleaseRequested bool
 	// pinCount is the number of loads that are reading the version's directory.
 	pinCount int
@@ -34,21 +32,8 @@ type memoryState struct {
 	// unwritten is the subset of blocks that the disk's files lack.
 	unwritten      bitset.BitSet
 	unwrittenBytes int64
-	// deferred is the subset of unwritten that is in the coded log. Its write-back waits until the log counts as a copy.
-	deferred      bitset.BitSet
-	deferredBytes int64
-	// hasCountedLog means that the coded log may have been reported as a durable copy. isRecoverable means that it is one now.
-	hasCountedLog, isRecoverable bool
 	// workReady wakes the write-back loop.
 	workReady wakeup.Signal
-}
-
-// isLoadable reports whether an engine gets the memory copy.
-func (m *memoryState) isLoadable() bool { return m.phase == memoryActive && !m.isWriteBuffer }
-
-func (m *memoryState) resumeDeferredBlocks() {
-	m.deferred.ClearAll()
-	m.deferredBytes = 0
 }
 
 // PinDirectory keeps the files of Directory in place until unpin is called. An engine's load needs that.
@@ -80,11 +65,8 @@ func (t *blockTable) getMemoryPhase() memoryPhase {
 	return t.memory.phase
 }
 
-func (t *blockTable) isMemoryLoadable() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.memory.isLoadable()
-}
+// isMemoryLoadable reports whether an engine gets the memory copy.
+func (t *blockTable) isMemoryLoadable() bool { return t.getMemoryPhase() == memoryActive }
 
 func (t *blockTable) wasPinned() bool {
 	t.mutex.Lock()
@@ -102,7 +84,7 @@ func (t *blockTable) isInMemory(index int) bool {
 func (t *blockTable) isWritten(index int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.verified.Test(uint(index)) && !t.memory.unwritten.Test(uint(index))
+	return t.verified.Test(uint(index)) && !t.memory.unwritten.Test(uint(index)) && !t.log.blocks.Test(uint(index))
 }
 
 func (t *blockTable) abandonMemoryLocked() (hasChanged bool) {
@@ -110,23 +92,17 @@ func (t *blockTable) abandonMemoryLocked() (hasChanged bool) {
 		return false
 	}
 	t.memory.phase = memoryAbandoned
-	t.memory.resumeDeferredBlocks()
 	t.durability.syncRequests.Notify()
 	t.memory.workReady.Notify()
 	return true
 }
 
 // markInMemory makes a block verified, unless the copy has ceased to accept blocks.
-func (t *blockTable) markInMemory(index int, isLogged bool) (isAccepted bool) {
+func (t *blockTable) markInMemory(index int) (isAccepted bool) {
 	t.updateMemory(func() {
 		if isAccepted = t.memory.phase == memoryActive; isAccepted && t.addVerifiedLocked(index) {
 			t.memory.blocks.Set(uint(index))
 			t.setUnwrittenLocked(index, true)
-			if isLogged {
-				t.memory.deferred.Set(uint(index))
-				t.memory.deferredBytes += int64(t.manifest.BlockLength(index))
-				t.durability.addBlock(index, t.getUnwrittenBytesLocked())
-			}
 		}
 	})
 	return isAccepted
@@ -164,16 +140,14 @@ func (t *blockTable) repeatWriteBackLocked(index int) (isInMemory bool) {
 	if !t.memory.blocks.Test(uint(index)) {
 		return false
 	}
-	// The log may have this block, but it need not.
-	t.memory.isRecoverable = t.memory.isRecoverable && t.memory.unwritten.Test(uint(index))
 	t.setUnwrittenLocked(index, true)
 	t.memory.workReady.Notify()
 	return true
 }
 
-// canReleaseMemoryLocked reports whether the memory copy is no longer wanted, and the disk has all of its blocks.
+// canReleaseMemoryLocked reports whether the memory copy is no longer needed, and the disk has all of its blocks.
 func (t *blockTable) canReleaseMemoryLocked() bool {
 	m := &t.memory
-	isUnused := m.phase == memoryAbandoned || (m.isReleaseRequested || m.isWriteBuffer) && m.pinCount == 0 && t.getMissingBytesLocked() == 0
+	isUnused := m.phase == memoryAbandoned || m.isReleaseRequested && m.pinCount == 0 && t.getMissingBytesLocked() == 0
 	return isUnused && m.unwrittenBytes == 0 && t.durability.isSynced()
 }

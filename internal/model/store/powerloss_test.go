@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/file/disk"
+	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
 )
@@ -17,7 +18,7 @@ import (
 // volatileDisk records the least that POSIX guarantees after a power loss: each
 // file's content and each directory's entries as of their own last fsync.
 type volatileDisk struct {
-	disk.System
+	*faultdisk.Disk
 
 	mutex       sync.Mutex
 	files       map[string][]byte
@@ -31,15 +32,18 @@ type volatileFile struct {
 }
 
 func newVolatileDisk() *volatileDisk {
-	return &volatileDisk{files: map[string][]byte{}, directories: map[string][]os.DirEntry{}}
+	return &volatileDisk{Disk: faultdisk.New(), files: map[string][]byte{}, directories: map[string][]os.DirEntry{}}
 }
 
 func (d *volatileDisk) OpenFile(path string, flag int) (disk.File, error) {
-	file, err := d.System.OpenFile(path, flag)
+	file, err := d.Disk.OpenFile(path, flag)
 	return volatileFile{File: file, disk: d, path: path}, err
 }
 
 func (f volatileFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		return err
+	}
 	f.disk.mutex.Lock()
 	defer f.disk.mutex.Unlock()
 	info, err := f.Stat()

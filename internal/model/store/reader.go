@@ -24,6 +24,7 @@ type blockReader struct {
 	files    *fileSet
 	table    *blockTable
 	faults   *faultRecorder
+	codedLog *codedLog
 	// memory is nil if the version never had a memory copy.
 	memory *memoryCopy
 }
@@ -53,28 +54,36 @@ func (r *blockReader) ReadBlockAt(index, offset int, buffer []byte) error {
 	return r.classifyReadError(index, r.readStoredExtent(extent, buffer))
 }
 
-// readStoredExtent reads each block of a valid extent from memory if it is there, and otherwise from the disk.
+// readStoredExtent reads each block of a valid extent from memory or the coded log if it is there, and otherwise from its file.
 func (r *blockReader) readStoredExtent(extent manifest.Extent, buffer []byte) error {
-	if r.table.getMemoryPhase() == memoryAbsent {
+	if r.table.usesOnlyFiles() {
 		return r.files.readExtent(extent, buffer)
 	}
 	blocks, _ := r.manifest.FindBlocks(extent)
 	for index := blocks.Start; index < blocks.End; index++ {
 		part := r.manifest.LocateBlock(index)
 		start, end := max(part.Offset, extent.Offset), min(part.Offset+int64(part.Length), extent.Offset+int64(extent.Length))
-		part.Offset, part.Length = start, int(end-start)
-		err := errMemoryReleased
-		if r.table.isInMemory(index) {
-			err = r.memory.readExtent(part, buffer[start-extent.Offset:])
-		}
-		if errors.Is(err, errMemoryReleased) {
-			err = r.files.readExtent(part, buffer[start-extent.Offset:])
-		}
-		if err != nil {
+		if err := r.readPart(index, start-part.Offset, buffer[start-extent.Offset:end-extent.Offset]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readPart reads the bytes at offset in a block. The write-back may move the block to its file meanwhile.
+func (r *blockReader) readPart(index int, offset int64, buffer []byte) error {
+	part := r.manifest.LocateBlock(index)
+	part.Offset, part.Length = part.Offset+offset, len(buffer)
+	if r.table.isInMemory(index) {
+		if err := r.memory.readExtent(part, buffer); !errors.Is(err, errMemoryReleased) {
+			return err
+		}
+	} else if r.table.IsLogged(index) {
+		if err := r.codedLog.readPart(index, offset, buffer); err == nil || !r.table.isWritten(index) {
+			return err
+		}
+	}
+	return r.files.readExtent(part, buffer)
 }
 
 // classifyReadError makes a block missing if it cannot be read, unless the process merely lacks a resource.

@@ -10,7 +10,7 @@ import (
 
 // An engine's working directory, or a container's volume, is the directory itself and not the link to it.
 func TestDirectoryThatAnEngineHasResolvedOutlastsTheMemoryCopy(t *testing.T) {
-	f, m := openMemoryStore(t, false), newModel(t, 1)
+	f, m := openMemoryStore(t), newModel(t, 1)
 	version := storeModel(t, f.Store, m)
 	unpin := version.PinDirectory()
 	snapshot, err := version.PrepareLoad(t.Context())
@@ -47,7 +47,7 @@ func TestDirectoryThatAnEngineHasResolvedOutlastsTheMemoryCopy(t *testing.T) {
 }
 
 func TestMemoryCopyThatNoEngineHasLoadedLeavesNoDirectory(t *testing.T) {
-	f, m := openMemoryStore(t, false), newModel(t, 1)
+	f, m := openMemoryStore(t), newModel(t, 1)
 	version := storeModel(t, f.Store, m)
 	resolvedPath, err := filepath.EvalSymlinks(version.Directory())
 	require.NoError(t, err)

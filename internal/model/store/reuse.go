@@ -115,8 +115,8 @@ func (p reusePlan) matchPositions(target *manifest.Manifest, candidate *Version)
 
 func (p reusePlan) selectClones() {
 	for index := range p {
-		// A memory copy may have blocks that its files lack.
-		if p.hasSource(index) && (p[index].version.getMemoryPhase() == memoryAbsent || p[index].version.GetStatus().Durable) {
+		// A memory copy or a coded log may have blocks that its files lack.
+		if p.hasSource(index) && (p[index].version.usesOnlyFiles() || p[index].version.GetStatus().Durable) {
 			p[index].method = reuseByClone
 		}
 	}

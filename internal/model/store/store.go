@@ -13,7 +13,8 @@
 //
 // After Store.EnableMemory, a new version's blocks go to a memory copy instead, from
 // which a background loop writes them to the disk. If memory runs out or is
-// damaged, the version continues on the disk.
+// damaged, the version continues on the disk. After Store.EnableCodedLogs, coded
+// blocks go to a log, and from there to the files once the version is complete.
 //
 // A caller stages a version in this order:
 //
@@ -88,6 +89,8 @@ type Store struct {
 	sharing   sharingMeter
 	counters  counters
 	memory    MemoryOptions
+	// canLogBlocks is set by EnableCodedLogs.
+	canLogBlocks func() bool
 
 	// changeMutex serializes Stage, Remove and Close, which do I/O. It is
 	// acquired before mutex.
@@ -114,13 +117,14 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		options:   options,
-		directory: filepath.Join(dataDirectory, versionsDirectoryName),
-		scans:     newScanBudget(),
-		handles:   newHandleCache(),
-		repairs:   &repairQueue{ready: wakeup.NewSignal()},
-		counters:  newCounters(),
-		versions:  map[core.Digest]*Version{},
+		options:      options,
+		directory:    filepath.Join(dataDirectory, versionsDirectoryName),
+		scans:        newScanBudget(),
+		handles:      newHandleCache(),
+		repairs:      &repairQueue{ready: wakeup.NewSignal()},
+		counters:     newCounters(),
+		canLogBlocks: func() bool { return false },
+		versions:     map[core.Digest]*Version{},
 	}
 	digests, err := s.ListDigests()
 	if err != nil {

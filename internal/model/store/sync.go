@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -48,12 +47,16 @@ func (l syncLoop) syncDirtyFiles(lost *bitset.BitSet) error {
 	if includesLayout {
 		paths = l.files.listAllPaths()
 	}
-	if err := errors.Join(l.files.syncPaths(paths), l.codedLog.sync()); err != nil {
+	err := l.files.syncPaths(paths)
+	if err == nil && len(paths) > 0 {
+		err = l.codedLog.sync()
+	}
+	if err != nil {
 		err = l.faults.recordWriteError(err)
-		if l.table.memory.isWriteBuffer {
-			l.faults.abandonMemory(err) // The coded log may have lost records.
-		}
 		l.table.updateState(func() {
+			if l.codedLog.base.Load() != nil {
+				l.table.discardLogLocked() // It may have lost a record, and a replay would end there.
+			}
 			for index := range blocks.EachSet() {
 				if !l.table.repeatWriteBackLocked(int(index)) {
 					l.table.markMissingLocked(int(index))

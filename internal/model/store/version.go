@@ -44,9 +44,10 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	logger := s.options.Logger.With("digest", m.Digest())
 	faults := &faultRecorder{manifest: m, table: table, counters: s.counters, logger: logger}
 	layout := &fileLayout{files: files, table: table, faults: faults, logger: logger}
+	log := openCodedLog(files)
 	return &Version{
-		manifest: m, files: files, codedLog: openCodedLog(files), blockTable: table, faults: faults, layout: layout, lookupVersion: s.Lookup,
-		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults},
+		manifest: m, files: files, codedLog: log, blockTable: table, faults: faults, layout: layout, lookupVersion: s.Lookup,
+		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults, codedLog: log},
 		blockWriter: &blockWriter{manifest: m, files: files, table: table, faults: faults, layout: layout},
 		scanner:     &blockScanner{manifest: m, budget: s.scans},
 		reservation: &spaceReservation{files: files, table: table, layout: layout, logger: logger},
@@ -62,7 +63,7 @@ func (v *Version) createMemoryCopy(options MemoryOptions, releaseReservation fun
 		return
 	}
 	v.memoryCopy, v.blockReader.memory, v.blockWriter.memory = memory, memory, memory
-	v.blockTable.memory.phase, v.blockTable.memory.isWriteBuffer = memoryActive, options.IsWriteBuffer
+	v.blockTable.memory.phase = memoryActive
 }
 
 // start launches the background work, before any other goroutine has v.
@@ -72,7 +73,7 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 	v.cancel = cancel
 	syncs := syncLoop{v.blockWriter, v.codedLog}
 	resolver := pendingResolver{blockWriter: v.blockWriter, scanner: v.scanner, reservation: v.reservation, plan: plan}
-	v.blockTable.memory.hasCountedLog = v.codedLog.base.Load() != nil
+	v.log.hasCounted = v.codedLog.base.Load() != nil
 	v.background.Go(func() { v.maintainLog(ctx) })
 	v.background.Go(func() { syncs.run(ctx) })
 	if hasFiles {

@@ -15,8 +15,6 @@ const (
 	// in different files, because the kernel serializes the writes of one file.
 	writeBackLaneCount = 4
 	writeBackRunBytes  = 16 << 20
-	// writeBufferTimeout without a block frees the buffer of an interrupted push.
-	writeBufferTimeout = time.Minute
 	// maxWriteBackDirtyBytes keeps each fsync short. A long one would delay the others on the disk, and a removal.
 	maxWriteBackDirtyBytes = 2 * maxSyncBytes
 )
@@ -30,7 +28,6 @@ type writeBackLoop struct {
 
 func (l writeBackLoop) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		l.table.countLogIfDurable()
 		runs, delay := l.table.selectWriteBack()
 		switch {
 		case delay > 0:
@@ -45,21 +42,11 @@ func (l writeBackLoop) run(ctx context.Context) {
 			}
 			return
 		default:
-			l.waitForWork(ctx)
+			select {
+			case <-ctx.Done():
+			case <-l.table.memory.workReady:
+			}
 		}
-	}
-}
-
-func (l writeBackLoop) waitForWork(ctx context.Context) {
-	var timeout <-chan time.Time
-	if l.table.memory.isWriteBuffer {
-		timeout = time.After(writeBufferTimeout)
-	}
-	select {
-	case <-ctx.Done():
-	case <-l.table.memory.workReady:
-	case <-timeout:
-		l.table.ReleaseMemory()
 	}
 }
 
@@ -67,13 +54,13 @@ func (l writeBackLoop) waitForWork(ctx context.Context) {
 func (t *blockTable) selectWriteBack() (runs [][]int, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.memory.unwrittenBytes == t.memory.deferredBytes || t.durability.dirtyBytes >= maxWriteBackDirtyBytes {
+	if t.memory.unwrittenBytes == 0 || t.durability.dirtyBytes >= maxWriteBackDirtyBytes {
 		return nil, 0
 	}
 	if delay := time.Until(t.durability.retryTime); delay > 0 {
 		return nil, delay
 	}
-	remaining := t.memory.unwritten.Difference(&t.memory.deferred)
+	remaining := t.memory.unwritten.Clone()
 	for lane := range writeBackLaneCount {
 		index, found := remaining.NextSet(uint(lane * t.manifest.BlockCount() / writeBackLaneCount))
 		if !found {
@@ -103,15 +90,9 @@ func (l writeBackLoop) writeRuns(ctx context.Context, runs [][]int) {
 			})
 		})
 	}
-	err := group.Wait()
-	if err == nil || errors.Is(err, ErrClosed) {
-		return
+	if err := group.Wait(); err != nil && !errors.Is(err, ErrClosed) {
+		l.table.updateState(l.table.durability.delayRetry)
 	}
-	// A write buffer must not hide the error from the writer of the next block.
-	if l.table.memory.isWriteBuffer {
-		l.faults.abandonMemory(err)
-	}
-	l.table.updateState(l.table.durability.delayRetry)
 }
 
 // writeBack hashes the block again, so that a page that has become corrupt never counts as durable.

@@ -36,7 +36,7 @@ func (w *blockWriter) WriteHashedBlock(index int, block manifest.HashedBlock) er
 	if w.table.HasBlock(index) {
 		return nil
 	}
-	if w.writeToMemory(index, block.Bytes(), false) {
+	if w.writeToMemory(index, block.Bytes()) {
 		return nil
 	}
 	if err := w.writeToDisk(index, block.Bytes()); err != nil {
@@ -47,7 +47,7 @@ func (w *blockWriter) WriteHashedBlock(index int, block manifest.HashedBlock) er
 }
 
 // writeToMemory reports whether the memory copy has accepted verified data. A failure abandons the copy.
-func (w *blockWriter) writeToMemory(index int, data []byte, isLogged bool) (isStored bool) {
+func (w *blockWriter) writeToMemory(index int, data []byte) (isStored bool) {
 	if w.table.getMemoryPhase() != memoryActive {
 		return false
 	}
@@ -55,7 +55,7 @@ func (w *blockWriter) writeToMemory(index int, data []byte, isLogged bool) (isSt
 		w.faults.abandonMemory(err)
 		return false
 	}
-	return w.table.markInMemory(index, isLogged)
+	return w.table.markInMemory(index)
 }
 
 func (w *blockWriter) writeToDisk(index int, data []byte) error {

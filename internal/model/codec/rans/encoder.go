@@ -11,13 +11,21 @@ const (
 	encodingUncodedShift = encodingSlotShift + slotBits
 )
 
+const (
+	keyCount = contextCount * symbolCount
+	// sampleStride divides no quantization block's size, so the sample has every position of a block.
+	sampleStride        = 13
+	minSampledWordCount = 1 << 18
+)
+
 // Encoder holds reusable buffers. Its zero value is ready for use, by one goroutine at a time.
 type Encoder struct {
 	states []uint32
 	// keys has context*symbolCount + symbol for each word. Keys index counts and encodings.
-	keys      []uint16
-	counts    [contextCount * symbolCount]uint32
-	encodings [contextCount * symbolCount]uint32
+	keys []uint16
+	// counts has an element for every uint16, so that indexing it needs no bounds check.
+	counts    [1 << 16]uint32
+	encodings [keyCount]uint32
 	table     [symbolCount]tableEntry
 	// output fills backward from its end, down to outputOffset.
 	output       []byte
@@ -69,14 +77,30 @@ func (e *Encoder) classifyWords(plane *Plane, alphabet alphabet, start int) {
 	}
 }
 
+// countKeys estimates the counts of a long plane from a sample, and still gives every key that occurs a positive one.
+// Unlike an increment, a store does not wait for the previous one to the same key.
+func (e *Encoder) countKeys() {
+	counts, keys := &e.counts, e.keys
+	clear(counts[:keyCount])
+	if len(keys) >= minSampledWordCount {
+		for ; len(keys) >= 8; keys = keys[8:] {
+			counts[keys[0]], counts[keys[1]], counts[keys[2]], counts[keys[3]] = 1, 1, 1, 1
+			counts[keys[4]], counts[keys[5]], counts[keys[6]], counts[keys[7]] = 1, 1, 1, 1
+		}
+		for index := 0; index < len(e.keys); index += sampleStride {
+			counts[e.keys[index]] += sampleStride
+		}
+	}
+	for _, key := range keys {
+		counts[key]++
+	}
+}
+
 // appendTables also sets the encoding of every key that occurs.
 func (e *Encoder) appendTables(output []byte, plane *Plane) (result []byte, isCoded bool) {
-	clear(e.counts[:])
-	for _, key := range e.keys {
-		e.counts[key]++
-	}
+	e.countKeys()
 	writer := bitWriter{output: output}
-	for firstKey := 0; firstKey < len(e.counts); firstKey += symbolCount {
+	for firstKey := 0; firstKey < keyCount; firstKey += symbolCount {
 		table := e.table[:0]
 		for symbol, count := range e.counts[firstKey:][:symbolCount] {
 			if count > 0 {
