@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/hostmemory"
@@ -174,15 +175,23 @@ func (p *preparer) prepareVersion(ctx context.Context, digest core.Digest, job *
 	if err != nil {
 		return err
 	}
-	if err := weights.WaitComplete(ctx); err != nil {
+	earlier := job.result.Load()
+	// After a restart, the pass that locks the files also rehashes them.
+	isReadBack := !job.fitsInMemory.Load() && (earlier == nil || !earlier.isVerified)
+	if isReadBack {
+		err = weights.ReadBack(ctx)
+	} else {
+		_, err = weights.PrepareLoad(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	result := preparation{inspectedAt: time.Now()}
 	result.Inspection, result.failure = p.engine.Inspect(weights)
-	if errors.Is(result.failure, store.ErrCorrupt) {
+	if errors.Is(result.failure, store.ErrCorrupt) || errors.Is(result.failure, store.ErrMissing) {
 		return result.failure // Peers repair the block.
 	}
-	if earlier := job.result.Load(); earlier == nil || earlier.failure != nil || result.failure != nil {
+	if earlier == nil || earlier.failure != nil || result.failure != nil {
 		p.publishResult(job, result)
 	}
 	switch {
@@ -190,15 +199,41 @@ func (p *preparer) prepareVersion(ctx context.Context, digest core.Digest, job *
 		return result.failure
 	case result.NoSwapReason != "":
 		weights.ReleaseMemory() // A start reads the files once, and the engine may need the memory.
-		<-ctx.Done()
-		return nil
+		return p.lockDuringStarts(ctx, weights, job)
 	default:
-		return p.holdFiles(ctx, weights, job, result)
+		return p.holdFiles(ctx, weights, job, result, isReadBack)
 	}
 }
 
+// lockDuringStarts hashes the files while an engine starts, so that no hash follows the start. It returns when ctx ends.
+func (p *preparer) lockDuringStarts(ctx context.Context, weights *store.Version, job *preparationJob) error {
+	isStarting := func() bool { return weights.IsPinned() && job.fitsInMemory.Load() }
+	for backoff.Sleep(ctx, preparationPollInterval) == nil {
+		if !isStarting() {
+			continue
+		}
+		startCtx, cancel := context.WithCancel(ctx)
+		var lock sync.WaitGroup
+		lock.Go(func() {
+			// After an error, the engine's adapter hashes the files.
+			if snapshot, err := weights.PrepareLoad(startCtx); err == nil && !snapshot.IsInMemory() {
+				if _, unlock, err := p.lockFiles(startCtx, weights, snapshot); err == nil {
+					<-startCtx.Done()
+					unlock()
+				}
+			}
+		})
+		for ctx.Err() == nil && isStarting() {
+			_ = backoff.Sleep(ctx, preparationPollInterval)
+		}
+		cancel()
+		lock.Wait()
+	}
+	return nil
+}
+
 // holdFiles verifies weights, in host memory if they fit. It returns when they or their fit have changed.
-func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *preparationJob, result preparation) error {
+func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *preparationJob, result preparation, isReadBack bool) error {
 	snapshot, err := weights.PrepareLoad(ctx)
 	if err != nil {
 		return err
@@ -210,21 +245,24 @@ func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *p
 		result.locked, result.lockProblem = &lockedFiles{snapshot: snapshot}, ""
 	} else if fitsInMemory {
 		locked, unlock, err := p.lockFiles(ctx, weights, snapshot)
-		if err != nil {
+		switch {
+		case errors.Is(err, store.ErrCorrupt):
+			return err
+		case err != nil:
 			result.lockProblem, result.canBeLocked = err.Error(), false
-		} else {
+		default:
 			defer unlock()
 			result.locked, result.lockProblem = locked, ""
 		}
 	}
 	// Files that are not locked are hashed again after each swap.
-	if result.locked != nil || !job.result.Load().isVerified {
-		if err := snapshot.Verify(ctx); err != nil {
+	if result.locked == nil && !isReadBack && !job.result.Load().isVerified {
+		if err := weights.ReadBack(ctx); err != nil {
 			return err
 		}
 	}
-	if result.locked != nil {
-		snapshot.MarkLocked(result.locked.isIntact)
+	if err := weights.WaitComplete(ctx); err != nil {
+		return err
 	}
 	result.isVerified = true
 	p.publishResult(job, result)
@@ -238,7 +276,7 @@ func (p *preparer) holdFiles(ctx context.Context, weights *store.Version, job *p
 	return nil
 }
 
-// lockFiles waits for the memory that other versions are giving up.
+// lockFiles locks and hashes the files in one pass. It waits for the memory that other versions are giving up.
 func (p *preparer) lockFiles(ctx context.Context, weights *store.Version, snapshot *store.Snapshot) (_ *lockedFiles, unlock func(), _ error) {
 	release, err := p.memory.reserveBytes(ctx, weights.Manifest().TotalBytes())
 	if err != nil {
@@ -248,15 +286,24 @@ func (p *preparer) lockFiles(ctx context.Context, weights *store.Version, snapsh
 	for _, file := range weights.Files() {
 		paths = append(paths, filepath.Join(weights.Directory(), file.Path))
 	}
-	memory, err := hostmemory.Lock(ctx, paths)
+	memory, err := hostmemory.Map(paths)
 	if err != nil {
 		release()
 		return nil, nil, err
 	}
 	locked := &lockedFiles{snapshot: snapshot, memory: memory}
-	return locked, func() {
+	unlock = func() {
 		locked.isUnlocked.Store(true)
 		release() // Unlock takes seconds, which a new target must not wait for.
 		memory.Unlock()
-	}, nil
+	}
+	lockExtent := func(extent manifest.Extent) error {
+		return memory.LockRange(extent.FileIndex, extent.Offset, extent.Length)
+	}
+	if err := snapshot.LockAndVerify(ctx, lockExtent); err != nil {
+		unlock()
+		return nil, nil, err
+	}
+	snapshot.MarkLocked(locked.isIntact)
+	return locked, unlock, nil
 }

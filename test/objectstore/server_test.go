@@ -31,7 +31,7 @@ const bucketName = "models"
 type objectServer struct{ client *minio.Client }
 
 // startObjectServer also puts the server's credentials into the environment.
-func startObjectServer(t *testing.T) objectServer {
+func startObjectServer(t testing.TB) objectServer {
 	executable, err := exec.LookPath("weed")
 	if err != nil {
 		t.Skip("SeaweedFS is not installed")
@@ -46,7 +46,7 @@ func startObjectServer(t *testing.T) objectServer {
 	directory := t.TempDir()
 	arguments := []string{
 		"server", "-s3", "-ip=127.0.0.1", "-dir=" + directory, "-master.telemetry=false", "-master.peers=none", "-s3.port.iceberg=0",
-		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0",
+		"-master.volumeSizeLimitMB=64", "-volume.max=512", "-volume.minFreeSpace=0",
 		"-filer.localSocket=" + filepath.Join(directory, "filer.sock"), "-s3.localSocket=" + filepath.Join(directory, "s3.sock"),
 	}
 	for i, service := range services {
@@ -69,13 +69,13 @@ func startObjectServer(t *testing.T) objectServer {
 	return objectServer{client}
 }
 
-func (s objectServer) putObject(t *testing.T, key string, content []byte) {
+func (s objectServer) putObject(t testing.TB, key string, content []byte) {
 	_, err := s.client.PutObject(t.Context(), bucketName, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
 	assert.NoError(t, err)
 }
 
 // interceptResponses directs the test's commands to the server, through a proxy that calls modify on each response.
-func (s objectServer) interceptResponses(t *testing.T, modify func(*http.Response)) {
+func (s objectServer) interceptResponses(t testing.TB, modify func(*http.Response)) {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.client.EndpointURL().Host})
 	proxy.ModifyResponse = func(response *http.Response) error {
 		modify(response)
@@ -87,9 +87,14 @@ func (s objectServer) interceptResponses(t *testing.T, modify func(*http.Respons
 }
 
 // putSyntheticModel returns the local directory of the model that it has put under prefix.
-func (s objectServer) putSyntheticModel(t *testing.T, prefix string, options synthetic.Options) string {
+func (s objectServer) putSyntheticModel(t testing.TB, prefix string, options synthetic.Options) string {
 	directory := filepath.Join(t.TempDir(), prefix)
 	require.NoError(t, synthetic.Generate(t.Context(), directory, options))
+	s.putDirectory(t, prefix, directory)
+	return directory
+}
+
+func (s objectServer) putDirectory(t testing.TB, prefix, directory string) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	for _, entry := range entries {
@@ -97,5 +102,4 @@ func (s objectServer) putSyntheticModel(t *testing.T, prefix string, options syn
 		require.NoError(t, err)
 		s.putObject(t, prefix+"/"+entry.Name(), content)
 	}
-	return directory
 }

@@ -23,7 +23,8 @@ func newBenchCommand() *cobra.Command {
 distant site can swap to it and the origin's copy is durable. The cases are %v.
 In "join", an empty worker fetches the current version from its own site.
 
-The link and the disks' write-back are emulated, and all processes share this machine's cores.
+The operator is in the origin's site. The link and the disks are emulated, and all processes share
+this machine's cores.
 The run needs 11 times --size of memory, with the default --dir.`, releasebench.ListCases()),
 		Example: "  gulmora lab bench\n  gulmora lab bench fix --size 2GB --one-file",
 		RunE: func(command *cobra.Command, names []string) error {
@@ -54,10 +55,12 @@ The run needs 11 times --size of memory, with the default --dir.`, releasebench.
 	flags.BoolVar(&options.IsOneFile, "one-file", false, "make each checkpoint a single file")
 	flags.BoolVar(&options.IsSequential, "sequential", false, "start the rollout only after the push")
 	flags.BoolVar(&options.UsesOnlyDisk, "no-memory", false, "set the workers' host_memory_limit to 0")
+	flags.BoolVar(&options.IsBaseCold, "cold-base", false, "make the origins and the worker read the base from their disks")
+	flags.BoolVar(&options.HasFarOrigin, "far-origin", false, "add a second origin, in the worker's site")
 	flags.Var(&options.Link, "link", "bandwidth between the sites")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 165*time.Millisecond, "round trip between the sites")
-	flags.Var(&options.OriginDisk, "origin-disk", "write-back rate of the origin's disk")
-	flags.Var(&options.WorkerDisk, "worker-disk", "write-back rate of a worker's disk")
+	flags.Var(&options.OriginDisk, "origin-disk", "rate of an origin's disk")
+	flags.Var(&options.WorkerDisk, "worker-disk", "rate of a worker's disk")
 	flags.StringVar(&options.Directory, "dir", "/dev/shm", "`directory` for the checkpoints and the nodes' disks; a real disk adds its own delays")
 	cliutil.AddJSONFlag(command)
 	return command

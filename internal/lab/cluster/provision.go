@@ -84,6 +84,9 @@ func (c *Cluster) prepareDirectory() (plan addressPlan, err error) {
 	if c.File, err = provision.Provision(c.FleetDirectory(), description); err != nil {
 		return plan, err
 	}
+	if site := c.topology.OperatorSite; site != "" {
+		c.File.AddressMapFile = c.getAddressMapPath(site, false)
+	}
 	removeFile := func() error { return os.RemoveAll(c.FilePath()) }
 	c.cleanups = append(c.cleanups, removeFile)
 	return plan, errors.Join(removeFile(), c.saveAddressMaps(plan))

@@ -28,6 +28,7 @@ const (
 	SlowMachine      Kind = "slow_machine"
 	SlowDisk         Kind = "slow_disk"
 	SlowWriteBack    Kind = "slow_write_back"
+	ColdCache        Kind = "cold_cache"
 	SlowEngine       Kind = "slow_engine"
 	FullDisk         Kind = "full_disk"
 	FullMemory       Kind = "full_memory"
@@ -101,6 +102,7 @@ var rulesByKind = map[Kind]kindRules{
 	SlowLink:         {optional: []string{"peers", "direction"}, requiredAny: []string{"bandwidth", "delay"}},
 	SlowMachine:      {requiredAny: []string{"bandwidth", "factor"}},
 	SlowDisk:         {roles: diskRoles, requiredAny: []string{"bandwidth", "delay"}},
+	ColdCache:        {roles: storageRoles, requiredAny: []string{"bandwidth"}},
 	SlowWriteBack:    {roles: storageRoles, requiredAny: []string{"bandwidth"}},
 	SlowEngine:       {roles: []core.Role{core.RoleWorker}, requiredAny: []string{"factor"}},
 	FullDisk:         {roles: diskRoles},
@@ -164,7 +166,7 @@ func (s Spec) ImpairsStaging() bool {
 	if s.Kind == Partition {
 		return len(s.Peers) == 0
 	}
-	return !slices.Contains([]Kind{SlowLink, SlowWriteBack, FullMemory, SlowEngine, ClockStep, ClockDrift}, s.Kind)
+	return !slices.Contains([]Kind{SlowLink, SlowWriteBack, ColdCache, FullMemory, SlowEngine, ClockStep, ClockDrift}, s.Kind)
 }
 
 // Validate checks that the parameters suit the kind and are in range.

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/gulmora/gulmora/internal/file/disk"
 )
 
@@ -20,6 +22,9 @@ type Faults struct {
 	// WriteBackBytesPerSecond models a healthy disk under a large page cache: an fsync waits
 	// for the file's new bytes at this rate, and reads and writes cost nothing. 0 is no limit.
 	WriteBackBytesPerSecond int64
+	// ColdReadBytesPerSecond models an empty page cache: the first read of bytes that were not written
+	// meanwhile waits at this rate, in one queue with the write-back. 0 is no limit.
+	ColdReadBytesPerSecond int64
 	// WriteDelay is added to every write of a file.
 	WriteDelay time.Duration
 	// SyncDelay is added to every fsync.
@@ -42,16 +47,23 @@ type Disk struct {
 	busyUntil time.Time
 	// dirtyBytes has, for each path, the bytes that were written under WriteBackBytesPerSecond since its last fsync.
 	dirtyBytes map[string]int64
+	// cachedUnits has, for each path, what was read or written under ColdReadBytesPerSecond.
+	cachedUnits map[string]*bitset.BitSet
 }
 
 // New returns a healthy Disk.
-func New() *Disk { return &Disk{dirtyBytes: map[string]int64{}} }
+func New() *Disk {
+	return &Disk{dirtyBytes: map[string]int64{}, cachedUnits: map[string]*bitset.BitSet{}}
+}
 
 // SetFaults replaces the active faults, for files that are already open too.
 func (d *Disk) SetFaults(faults Faults) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.faults = faults
+	if faults.ColdReadBytesPerSecond == 0 {
+		clear(d.cachedUnits)
+	}
 }
 
 func (d *Disk) getFaults() Faults {
@@ -127,7 +139,7 @@ type faultyFile struct {
 }
 
 func (f *faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	time.Sleep(f.disk.reserveTransfer(len(buffer)))
+	time.Sleep(f.disk.reserveTransfer(len(buffer)) + f.disk.cacheRange(f.path, offset, len(buffer), true))
 	return f.File.ReadAt(buffer, offset)
 }
 
@@ -136,7 +148,7 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	if faults.Full {
 		return 0, &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
 	}
-	time.Sleep(faults.WriteDelay + f.disk.reserveTransfer(len(data)))
+	time.Sleep(faults.WriteDelay + f.disk.reserveTransfer(len(data)) + f.disk.cacheRange(f.path, offset, len(data), false))
 	f.disk.recordDirtyBytes(f.path, len(data))
 	return f.File.WriteAt(faults.corruptData(data), offset)
 }
@@ -150,10 +162,14 @@ func (f Faults) corruptData(data []byte) []byte {
 }
 
 func (f *faultyFile) Reserve(reserved disk.Range) error {
-	if f.disk.getFaults().Full {
+	switch faults := f.disk.getFaults(); {
+	case faults.Full:
 		return &fs.PathError{Op: "fallocate", Path: f.path, Err: syscall.ENOSPC}
+	case faults.WriteBackBytesPerSecond > 0:
+		return nil // A disk only records extents. A tmpfs would allocate the page cache here, instead of at the write.
+	default:
+		return f.File.Reserve(reserved)
 	}
-	return f.File.Reserve(reserved)
 }
 
 func (f *faultyFile) Sync() error {

@@ -40,6 +40,8 @@ func (s *State) AddFault(spec fault.Spec) {
 		s.Disk.BytesPerSecond, s.Disk.SyncDelay = int64(spec.Bandwidth), spec.Delay
 	case fault.SlowWriteBack:
 		s.Disk.WriteBackBytesPerSecond = int64(spec.Bandwidth)
+	case fault.ColdCache:
+		s.Disk.ColdReadBytesPerSecond = int64(spec.Bandwidth)
 	case fault.FullMemory:
 		s.Disk.FullMemory = true
 	case fault.FullDisk:

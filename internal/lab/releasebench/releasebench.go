@@ -63,7 +63,13 @@ type Options struct {
 	// IsSequential runs `model push` and then `rollout start`, instead of `rollout start --push`.
 	IsSequential bool
 	// UsesOnlyDisk sets the workers' host_memory_limit to 0.
-	UsesOnlyDisk           bool
+	UsesOnlyDisk bool
+	// IsBaseCold makes the origins and the worker read the base from their disks.
+	IsBaseCold bool
+	// HasFarOrigin adds a second origin, in the worker's site, which must also be durable.
+	HasFarOrigin bool
+	// UploadCheckpoint, if set, returns the location from which the checkpoint in directory is pushed.
+	UploadCheckpoint       func(directory string) (location string)
 	Link                   units.Bandwidth
 	RoundTrip              time.Duration
 	OriginDisk, WorkerDisk units.Bandwidth
@@ -88,7 +94,7 @@ func Run(ctx context.Context, options Options, report func(Result)) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
-	b := &benchmark{Options: options, report: report}
+	b := &benchmark{Options: options, report: report, locations: map[Case]string{}}
 	if err := b.generateCheckpoint(ctx, baseVersion); err != nil {
 		return err
 	}
@@ -107,6 +113,8 @@ type benchmark struct {
 	Options
 	report  func(Result)
 	cluster *cluster.Cluster
+	// locations has the argument with which each checkpoint is pushed.
+	locations map[Case]string
 }
 
 func (b *benchmark) getCheckpointPath(name Case) string {
@@ -122,7 +130,15 @@ func (b *benchmark) generateCheckpoint(ctx context.Context, name Case) error {
 		FixCase:      {From: base, Seed: 4, Recipe: &synthetic.Recipe{Drift: 1.6e-5, IsCheckpoint: true}},
 	}[name]
 	options.Recipe.IsOneFile = b.IsOneFile
-	return synthetic.Generate(ctx, b.getCheckpointPath(name), options)
+	location := b.getCheckpointPath(name)
+	if err := synthetic.Generate(ctx, location, options); err != nil {
+		return err
+	}
+	if b.UploadCheckpoint != nil {
+		location = b.UploadCheckpoint(location)
+	}
+	b.locations[name] = location
+	return nil
 }
 
 // useCluster calls use while a cluster of single-resident workers serves the base version.
@@ -132,10 +148,15 @@ func (b *benchmark) useCluster(ctx context.Context, sites []topology.Site, use f
 	memoryLimit := 3 * int64(b.Size)
 	if b.UsesOnlyDisk {
 		memoryLimit = 0
+	} else if b.IsBaseCold {
+		memoryLimit /= 2 // The release displaces the base.
 	}
 	worker = worker.With("host_memory_limit", memoryLimit)
 	fleet := topology.Default()
 	fleet.Sites, fleet.RouterCount, fleet.ControlCount, fleet.OriginSites = sites, 1, 1, []core.SiteName{"near"}
+	if fleet.OperatorSite = "near"; b.HasFarOrigin && len(sites) > 1 {
+		fleet.OriginSites = append(fleet.OriginSites, "far")
+	}
 	fleet.Network = topology.Network{MinRoundTrip: b.RoundTrip, MaxRoundTrip: b.RoundTrip, SiteBandwidth: b.Link}
 	fleet.Settings = topology.Settings{core.RoleWorker: worker}
 	if b.cluster, err = cluster.Start(ctx, cluster.Options{Directory: filepath.Join(b.Directory, "lab"), Executable: b.Executable, Topology: fleet}); err != nil {
@@ -151,15 +172,25 @@ func (b *benchmark) useCluster(ctx context.Context, sites []topology.Site, use f
 	if _, err := b.cluster.Operator.RollOutVersion(ctx, baseVersion); err != nil {
 		return err
 	}
-	for role, bandwidth := range map[core.Role]units.Bandwidth{core.RoleOrigin: b.OriginDisk, core.RoleWorker: b.WorkerDisk} {
-		if err := waitUntilIdle(ctx, b.cluster.File.NodesWithRole(role)); err != nil {
-			return err
-		}
-		if _, err := b.cluster.InjectFault(fault.Spec{Kind: fault.SlowWriteBack, Bandwidth: bandwidth}, b.cluster.File.NodesWithRole(role)); err != nil {
-			return err
-		}
+	if err := waitUntilIdle(ctx, slices.Concat(b.cluster.File.NodesWithRole(core.RoleOrigin), b.cluster.File.NodesWithRole(core.RoleWorker))); err != nil {
+		return err
+	}
+	if _, err := b.injectDiskModel(fault.SlowWriteBack); err != nil {
+		return err
 	}
 	return use()
+}
+
+// injectDiskModel gives the origins and the workers a fault of kind, at the bandwidth of their disks.
+func (b *benchmark) injectDiskModel(kind fault.Kind) (injections []*cluster.Injection, _ error) {
+	for role, bandwidth := range map[core.Role]units.Bandwidth{core.RoleOrigin: b.OriginDisk, core.RoleWorker: b.WorkerDisk} {
+		injection, err := b.cluster.InjectFault(fault.Spec{Kind: kind, Bandwidth: bandwidth}, b.cluster.File.NodesWithRole(role))
+		if err != nil {
+			return nil, err
+		}
+		injections = append(injections, injection)
+	}
+	return injections, nil
 }
 
 // runCommand returns the command's CPU time.
@@ -193,7 +224,7 @@ func (b *benchmark) measureReleases(ctx context.Context, names []Case) error {
 		if err := b.generateCheckpoint(ctx, name); err != nil {
 			return err
 		}
-		if err := b.measureRelease(ctx, name); err != nil {
+		if err := b.measureColdRelease(ctx, name); err != nil {
 			return fmt.Errorf("case %s: %w", name, err)
 		}
 		if err := b.removeRelease(ctx, name); err != nil {
@@ -201,6 +232,21 @@ func (b *benchmark) measureReleases(ctx context.Context, names []Case) error {
 		}
 	}
 	return nil
+}
+
+// measureColdRelease empties the page caches first, if the options say so.
+func (b *benchmark) measureColdRelease(ctx context.Context, name Case) (err error) {
+	var injections []*cluster.Injection
+	if b.IsBaseCold {
+		if injections, err = b.injectDiskModel(fault.ColdCache); err != nil {
+			return err
+		}
+	}
+	err = b.measureRelease(ctx, name)
+	for _, injection := range injections {
+		err = errors.Join(err, b.cluster.RemoveFault(ctx, injection))
+	}
+	return err
 }
 
 func (b *benchmark) measureRelease(ctx context.Context, name Case) error {
@@ -230,7 +276,7 @@ func (b *benchmark) measureRelease(ctx context.Context, name Case) error {
 	if result.TokenGap, streamErr = stopStreams(); errors.Join(err, streamErr) != nil {
 		return errors.Join(err, streamErr)
 	}
-	if err := waitUntilIdle(ctx, []clusterfile.Node{origin}); err != nil {
+	if err := waitUntilIdle(ctx, b.cluster.File.NodesWithRole(core.RoleOrigin)); err != nil {
 		return err
 	}
 	originAfter, err := readMetrics(ctx, origin)
@@ -244,7 +290,7 @@ func (b *benchmark) measureRelease(ctx context.Context, name Case) error {
 // pushRelease returns when the origin has a durable copy, and the rollout has started.
 func (b *benchmark) pushRelease(ctx context.Context, name Case, startTime time.Time, result *Result) (err error) {
 	start := []string{"rollout", "start", string(name), "--stage-only", "--detach"}
-	push := []string{b.getCheckpointPath(name), "--base", b.getCheckpointPath(baseVersion), "--block-size", fmt.Sprint(int64(b.BlockSize))}
+	push := []string{b.locations[name], "--base", b.locations[baseVersion], "--block-size", fmt.Sprint(int64(b.BlockSize))}
 	if !b.IsSequential {
 		result.OperatorCPU, err = b.runCommand(ctx, slices.Concat(start, []string{"--push"}, push)...)
 		result.Durable = time.Since(startTime)

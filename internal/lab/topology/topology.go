@@ -36,6 +36,8 @@ type Topology struct {
 	// OriginSites names the site of each origin. The default is two origins in
 	// the first site.
 	OriginSites []core.SiteName `yaml:"origin_sites,omitempty"`
+	// OperatorSite is the site whose links the operator's commands and pushes use. Without it they cross no link.
+	OperatorSite core.SiteName `yaml:"operator_site,omitempty"`
 
 	// LeaseTTL replaces the control nodes' default when it is not 0.
 	LeaseTTL time.Duration `yaml:"lease_ttl,omitempty"`

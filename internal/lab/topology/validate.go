@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,7 @@ func (t Topology) Validate() error {
 	return errors.Join(
 		checkSitesExist("control_sites", sites, t.ControlSites...),
 		checkSitesExist("origin_sites", sites, t.OriginSites...),
+		checkSitesExist("operator_site", sites, cmp.Or(t.OperatorSite, sites[0])),
 		t.validateNames(),
 		t.Network.validate(sites),
 	)

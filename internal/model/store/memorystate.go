@@ -42,6 +42,13 @@ func (t *blockTable) PinDirectory() (unpin func()) {
 	return func() { t.updateMemory(func() { t.memory.pinCount-- }) }
 }
 
+// IsPinned reports whether an engine is loading the version.
+func (t *blockTable) IsPinned() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.memory.pinCount > 0
+}
+
 // ReleaseMemory frees the memory copy, if there is one, as soon as it is on the disk and not pinned.
 func (t *blockTable) ReleaseMemory() {
 	if t.getMemoryPhase() != memoryActive {

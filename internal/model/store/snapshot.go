@@ -1,9 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
 // Snapshot is the metadata of a version's files and directories before another
@@ -90,6 +95,33 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 	if err := s.version.scanner.verifyAllBlocks(ctx, s.version.scanner.budget.loadBytes, s.version.blockReader); err != nil {
 		return err
 	}
+	return s.checkLossCount()
+}
+
+// LockAndVerify is Verify with a call of lock for each block before it is hashed, so that a disk is read once, at its
+// own speed. Unless an engine is loading this version, it yields to the loads of others.
+func (s *Snapshot) LockAndVerify(ctx context.Context, lock func(manifest.Extent) error) error {
+	v := s.version
+	err := v.scanner.scanBlocks(ctx, semaphore.NewWeighted(maxReadBufferBytes), func(blocks manifest.BlockRange, buffer []byte) error {
+		if v.IsPinned() {
+			defer v.scanner.budget.beginLoad()()
+		} else {
+			v.scanner.budget.yieldToLoads(ctx)
+		}
+		for index := blocks.Start; index < blocks.End; index++ {
+			if err := lock(v.manifest.LocateBlock(index)); err != nil {
+				return err
+			}
+			if err := v.readVerifiedBlock(index, buffer); err != nil && !needsFetch(err) {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmp.Or(err, s.checkLossCount())
+}
+
+func (s *Snapshot) checkLossCount() error {
 	if s.version.getLossCount() != s.lossCount {
 		return fmt.Errorf("the staged files need repair: %w", ErrCorrupt)
 	}

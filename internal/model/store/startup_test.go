@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -89,18 +90,35 @@ func TestLoadAfterRestartTakesOneReadOfItsVersion(t *testing.T) {
 		storeModel(t, s, m)
 	}
 	s.Close()
-	bubble.Run(t, func(t *testing.T) {
-		fileSystem, startTime := &serialDisk{}, time.Now()
-		s := openStore(t, directory, store.Options{FS: fileSystem})
-		version, _ := s.Lookup(m.Digest())
-		snapshot, err := version.PrepareLoad(t.Context())
-		require.NoError(t, err)
-		require.Zero(t, time.Since(startTime))
-		require.NoError(t, snapshot.Verify(t.Context()))
-		require.NoError(t, version.WaitComplete(t.Context()))
-		require.NoError(t, snapshot.CheckLoaded())
-		require.InDelta(t, blockCount+5, time.Since(startTime).Seconds(), 5)
-	})
+	for name, verify := range map[string]func(*testing.T, *store.Version, *store.Snapshot){
+		"unlocked": func(t *testing.T, _ *store.Version, snapshot *store.Snapshot) {
+			require.NoError(t, snapshot.Verify(t.Context()))
+		},
+		"locked": func(t *testing.T, version *store.Version, snapshot *store.Snapshot) {
+			defer version.PinDirectory()()
+			var lockedBytes atomic.Int64
+			require.NoError(t, snapshot.LockAndVerify(t.Context(), func(extent manifest.Extent) error {
+				lockedBytes.Add(int64(extent.Length))
+				return nil
+			}))
+			require.Equal(t, m.TotalBytes(), lockedBytes.Load())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
+				fileSystem, startTime := &serialDisk{}, time.Now()
+				s := openStore(t, directory, store.Options{FS: fileSystem})
+				version, _ := s.Lookup(m.Digest())
+				snapshot, err := version.PrepareLoad(t.Context())
+				require.NoError(t, err)
+				require.Zero(t, time.Since(startTime))
+				verify(t, version, snapshot)
+				require.NoError(t, version.WaitComplete(t.Context()))
+				require.NoError(t, snapshot.CheckLoaded())
+				require.InDelta(t, blockCount+5, time.Since(startTime).Seconds(), 5)
+			})
+		})
+	}
 }
 
 func TestLoadAfterRestartRejectsCorruptAndPartialVersions(t *testing.T) {

@@ -28,6 +28,8 @@ type Version struct {
 	*blockWriter
 	scanner     *blockScanner
 	reservation *spaceReservation
+	// isReopened means that the files existed before this process found them.
+	isReopened bool
 	// lookupVersion finds another version of the store.
 	lookupVersion func(core.Digest) (*Version, bool)
 
@@ -70,7 +72,7 @@ func (v *Version) createMemoryCopy(options MemoryOptions, releaseReservation fun
 func (v *Version) start(hasFiles bool, plan reusePlan) {
 	v.setPending(func(index int) bool { return hasFiles || plan.hasSource(index) })
 	ctx, cancel := context.WithCancel(context.Background())
-	v.cancel = cancel
+	v.cancel, v.isReopened = cancel, hasFiles
 	syncs := syncLoop{v.blockWriter, v.codedLog}
 	resolver := pendingResolver{blockWriter: v.blockWriter, scanner: v.scanner, reservation: v.reservation, plan: plan}
 	v.log.hasCounted = v.codedLog.base.Load() != nil

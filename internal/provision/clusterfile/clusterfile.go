@@ -38,7 +38,9 @@ type File struct {
 	Operator pki.Files `json:"operator"`
 	// LabSocket is where the supervisor of a lab cluster takes `lab fault` commands.
 	LabSocket string `json:"lab_socket,omitempty"`
-	Nodes     []Node `json:"nodes"`
+	// AddressMapFile is that of transport.NetworkConfig. It puts the operator of a lab cluster inside a site.
+	AddressMapFile string `json:"address_map_file,omitempty"`
+	Nodes          []Node `json:"nodes"`
 }
 
 // Node is one node as the operator reaches it.
@@ -76,7 +78,9 @@ func Load(path string) (*File, error) {
 	return &file, core.ResolvePaths(path, file.getPaths()...)
 }
 
-func (f *File) getPaths() []*string { return append(f.Operator.GetPaths(), &f.FleetDirectory) }
+func (f *File) getPaths() []*string {
+	return append(f.Operator.GetPaths(), &f.FleetDirectory, &f.AddressMapFile)
+}
 
 // Save atomically writes the file, readable by its owner only. It stores paths
 // relative to the file, so that the whole directory can move.
@@ -131,5 +135,5 @@ func (f *File) NewDialer() (*transport.Dialer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("operator credential: %w", err)
 	}
-	return transport.NewDialer(credentials, transport.NetworkConfig{})
+	return transport.NewDialer(credentials, transport.NetworkConfig{AddressMapFile: f.AddressMapFile})
 }
