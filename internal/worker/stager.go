@@ -85,11 +85,23 @@ func (s *stager) directRelay(order *stagingOrder) {
 	}
 	s.applied, s.appliedDigests = order.desired, digests
 	s.transfers.SetDesiredState(relay.DesiredState{
+		Upcoming:           listNewerDigests(order.desired),
 		Members:            s.members.List(order.desired.Registry),
 		Digests:            digests,
 		ExpectedBytes:      controlapi.GetNewestVersion(order.desired).GetSizeBytes(),
 		SiteBandwidthLimit: units.Bandwidth(order.desired.SiteBandwidthLimit),
 	})
+}
+
+// listNewerDigests returns the versions that were registered after the current one, the newest first.
+func listNewerDigests(desired *controlv1.DesiredState) (digests []core.Digest) {
+	for _, version := range slices.Backward(desired.GetRegistry().GetVersions()) {
+		if version.GetName() == desired.GetCurrent().GetName() {
+			break
+		}
+		digests = append(digests, controlapi.GetDigest(version))
+	}
+	return digests
 }
 
 // listRelayedDigests returns the named versions, and then the other complete ones,

@@ -35,6 +35,8 @@ matrix:
       timeline: [{name: fault, fault: {kind: full_disk}}]
     - name: slow-write-back
       timeline: [{name: fault, fault: {kind: slow_write_back, bandwidth: 1MB/s}}]
+    - name: cold-cache
+      timeline: [{name: fault, fault: {kind: cold_cache, bandwidth: 1MB/s}}]
     - name: full-memory
       timeline: [{name: fault, fault: {kind: full_memory}}]
     - name: failing-sync

@@ -16,6 +16,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/model/blockcoder"
+	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -37,6 +38,8 @@ type DesiredState struct {
 	Members []core.Member
 	// Digests are the versions, the most urgent first. Zero and repeated digests are ignored.
 	Digests []core.Digest
+	// Upcoming are the versions that may become desired, the likeliest first.
+	Upcoming []core.Digest
 	// ExpectedBytes is the size of the newest version, or 0 if it is unknown.
 	ExpectedBytes int64
 	// SiteBandwidthLimit caps the rate at which each site takes in versions; 0 means no cap.
@@ -67,6 +70,10 @@ type Service struct {
 	bases        atomic.Pointer[[]core.Digest]
 	// members is the nodes that may fetch. It is nil before the first desired state.
 	members atomic.Pointer[[]core.Member]
+	// stateChanged announces latestState to prefetchManifests, which replaces prefetched.
+	stateChanged wakeup.Signal
+	latestState  atomic.Pointer[DesiredState]
+	prefetched   atomic.Pointer[map[core.Digest]*manifest.Manifest]
 	// blocksBeingWritten is a set of storedBlock.
 	blocksBeingWritten sync.Map
 
@@ -102,6 +109,7 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 		metrics:       newMetrics(n.Metrics),
 		startTime:     time.Now(),
 		tickRequested: wakeup.NewSignal(),
+		stateChanged:  wakeup.NewSignal(),
 		scheduler:     scheduler.New(self, scheduler.Options{Seed: uint64(n.Incarnation), PipelineDuration: config.PipelineDuration}),
 		versions:      map[scheduler.VersionKey]*version{},
 		sources:       map[core.NodeName]*source{},
@@ -109,6 +117,7 @@ func NewService(n *node.Node, versionStore *store.Store, config Config) *Service
 	}
 	s.coder = blockcoder.New(versionStore, blockcoder.Options{CacheBytes: int64(config.CodedCacheBytes), CacheIdleTimeout: config.CodedCacheTimeout, Metrics: n.Metrics})
 	s.bases.Store(new([]core.Digest))
+	s.prefetched.Store(new(map[core.Digest]*manifest.Manifest))
 	n.Server.HandleProtocol(protocolName, []core.Role{core.RoleWorker, core.RoleOrigin}, s.serveSubscriber)
 	return s
 }
@@ -121,6 +130,8 @@ func (s *Service) SetDesiredState(state DesiredState) {
 	if !s.isRegistered(s.name) {
 		state.Members = []core.Member{{Name: s.name, Role: s.role, Site: s.site}}
 	}
+	s.latestState.Store(&state)
+	s.stateChanged.Notify()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nextState = &state
@@ -152,6 +163,7 @@ func (s *Service) Run(ctx context.Context) error {
 	})
 	s.tasks.Go(func() { s.releaseIdleMemory(ctx) })
 	s.tasks.Go(func() { s.coder.Run(ctx) })
+	s.tasks.Go(func() { s.prefetchManifests(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -181,6 +193,9 @@ func (s *Service) tick(now time.Duration) time.Duration {
 	}
 	for _, v := range s.versions {
 		s.pollStore(now, v)
+		if prefetched := (*s.prefetched.Load())[v.digest]; prefetched != nil {
+			s.setManifest(now, prefetched)
+		}
 	}
 	s.stageInOrder(now)
 	s.refreshBases()

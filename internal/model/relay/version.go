@@ -168,15 +168,17 @@ func (s *Service) acceptManifest(digest core.Digest, encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode manifest %s: %w", digest.Short(), err)
 	}
-	s.update(func(now time.Duration) {
-		key := scheduler.NewVersionKey(digest)
-		if v := s.versions[key]; v != nil && v.manifest == nil {
-			v.manifest, v.progressAt, v.isStagingDeferred = decoded, now, true
-			s.scheduler.SetManifestAvailable(now, key)
-			s.tickRequested.Notify()
-		}
-	})
+	s.update(func(now time.Duration) { s.setManifest(now, decoded) })
 	return nil
+}
+
+func (s *Service) setManifest(now time.Duration, m *manifest.Manifest) {
+	key := scheduler.NewVersionKey(m.Digest())
+	if v := s.versions[key]; v != nil && v.manifest == nil {
+		v.manifest, v.progressAt, v.isStagingDeferred = m, now, true
+		s.scheduler.SetManifestAvailable(now, key)
+		s.tickRequested.Notify()
+	}
 }
 
 // stageInOrder stages a version once the more urgent ones are complete or stalled. They
