@@ -24,6 +24,8 @@ type testRouter struct {
 	status       atomic.Pointer[workerv1.Status]
 	streams      sync.Map
 	lastStreamID streamlink.StreamID
+	promptLoad   atomic.Pointer[streamlink.PromptLoad]
+	blockCount   atomic.Int64
 }
 
 type testStream struct {

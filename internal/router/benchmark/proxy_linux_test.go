@@ -28,6 +28,7 @@ import (
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/net/pki"
+	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/node/launch"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/router"
@@ -73,6 +74,7 @@ func startRouter(b *testing.B, tokens *source) proxy {
 	for index := range tokens.decoders {
 		member := core.Member{Name: core.NodeName(fmt.Sprint("worker-", index)), Site: "site", SlotCount: 1024}
 		worker := routertest.StartWorker(b, nodes, member, func(stream *routertest.Stream) { tokens.serveRouter(index, stream) })
+		worker.ClaimHandler.Store(new(func(session *streamlink.Session) { tokens.decoders[index].prompts.AddRouter(session) }))
 		tokens.decoders[index].worker.Store(worker)
 		control.AddMember(worker.Member)
 	}

@@ -13,9 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 	"github.com/gulmora/gulmora/internal/worker/engine"
+	"github.com/gulmora/gulmora/internal/worker/promptload"
 )
 
 const (
@@ -23,6 +26,8 @@ const (
 	// tokenSize is the length of a token, whose text is the time of its creation.
 	tokenSize = 8
 )
+
+var servedDigest = controlapi.GetDigest(routertest.NewVersion("v1"))
 
 func appendTimestamp(buffer []byte) []byte {
 	return hex.AppendEncode(buffer, binary.BigEndian.AppendUint32(make([]byte, 0, tokenSize/2), uint32(readTimestamp())))
@@ -45,6 +50,8 @@ type source struct {
 type decoder struct {
 	// worker is nil unless the proxy is a router.
 	worker atomic.Pointer[routertest.Worker]
+	// prompts is that of worker. Its cache is small, so that each new block soon replaces another.
+	prompts *promptload.Tracker
 
 	mutex     sync.Mutex
 	streams   []*sourceStream
@@ -62,6 +69,8 @@ type sourceStream struct {
 func startSource(b *testing.B, shape workload, recorder *recorder) *source {
 	started := &source{shape: shape, recorder: recorder, decoders: make([]decoder, cmp.Or(shape.workerCount, defaultWorkerCount))}
 	for index := range started.decoders {
+		started.decoders[index].prompts = promptload.NewTracker()
+		started.decoders[index].prompts.AddVersion(servedDigest, engine.Capacity{CacheTokenCount: 20_000})
 		go func() {
 			time.Sleep(shape.tokenInterval * time.Duration(index) / time.Duration(len(started.decoders)))
 			for ticks := time.Tick(shape.tokenInterval); b.Context().Err() == nil; <-ticks {
@@ -178,6 +187,8 @@ func appendEvent(buffer, data []byte) []byte {
 
 // serveRouter serves a request that arrived over a worker link, through a worker's engine.Relay.
 func (s *source) serveRouter(workerIndex int, stream *routertest.Stream) {
+	prompts := s.decoders[workerIndex].prompts
+	tracked := prompts.StartRequest(stream.GetSession(), servedDigest, stream.Request)
 	stream.Request.Body = nil // The scripted worker retains the request.
 	relay := engine.NewRelay(stream.Request, stream, engine.VLLMTokenIDs)
 	response := &vllmResponse{isStreamed: !s.shape.isUnstreamed, tokenIDs: workerTokenIDs, writeEvent: func(data []byte) {
@@ -187,9 +198,15 @@ func (s *source) serveRouter(workerIndex int, stream *routertest.Stream) {
 	}}
 	resumedCount := int(stream.Request.GetResumeTokenCount())
 	s.addStream(workerIndex, stream.Request.GetRequestId(), &sourceStream{resumedCount: resumedCount, sendToken: response.sendToken, endStep: func(isFinished bool) {
+		if response.isStreamed {
+			prompts.RecordTokens(tracked, 1)
+		}
 		if !isFinished {
 			stream.Flush()
-		} else if body := response.finish(); body != "" {
+			return
+		}
+		prompts.EndRequest(tracked, &workerv1.End{})
+		if body := response.finish(); body != "" {
 			stream.End(relay.WriteBody(body))
 		}
 	}})
