@@ -68,7 +68,7 @@ func ChooseByCost(workers []Worker, request Request) (index int, ok bool) {
 	}
 	fullCost, byteCost := float64(min(fullWorkerCost, maxStreamCost*maxSlotCount)), max(request.ReferenceDelay.Seconds(), 1)
 	getLoadCost := func(worker *Worker) float64 {
-		return byteCost*float64(worker.BacklogSize) + float64(worker.ContextSize/contextDivisor) + fullCost*worker.getNextUtilization()
+		return byteCost*float64(worker.BacklogSize+worker.ContextSize/contextDivisor) + fullCost*worker.getNextUtilization()
 	}
 	leastLoadCost := math.Inf(1)
 	for candidate := range workers {

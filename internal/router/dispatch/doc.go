@@ -9,7 +9,7 @@
 //	upstream's link → receiver → Stream → response → Sink
 //
 // The connector, the monitor, the drainer and publishClaims drive those types, which know none of them.
-// The decisions that need no I/O are in packages balance, pacing, prefill, retry, spill, suspect and waitqueue.
+// The decisions that need no I/O are in packages balance, pacing, prefill, prefixindex, retry, spill, suspect and waitqueue.
 //
 // A stream has no goroutine. Each upstream's receiver buffers tokens in their
 // streams and passes those streams to the flusher, which writes once for
@@ -27,15 +27,14 @@
 //
 // # Choosing a worker
 //
-// A worker's load is its streams from all routers. A router counts its own, and every
-// frame from the worker carries the total. A worker's backlog is the estimated prefill
-// time of this router's streams on it that have no token yet, as far as the site's prompts were seen to delay each other.
+// A worker's load is its streams from all routers. A router counts its own, and every frame from the worker
+// carries the total. Its backlog is the uncached bytes of the prompts that have no token yet, again this router's plus those
+// that the worker reports. Package prefill converts that into a time, as far as the site's prompts were seen to delay each other.
+// The worker also reports its KV memory, and the blocks of its prefix cache, which package prefixindex searches.
 //
-// Package balance maps a conversation to a worker by rendezvous hashing, so routers agree
-// without an index. That worker serves unless it is full, its utilization exceeds both 25%
-// and Config.AffinityLoadFactor times the mean, or its backlog exceeds the request's own
-// prefill by 100 ms. The fallback is the less utilized of two random workers whose
-// backlog is within 100 ms of the least. Affinity therefore never causes spill.
+// A request goes to the worker with a free slot for which balance.ChooseByCost finds the least cost. That worker is
+// saturated if its backlog exceeds saturatedBacklog, or it lacks KV memory, by more than its cache saves. A new request then
+// prefers a peer, but it neither waits nor fails for an estimate. A site offers no slots that its tokens occupy.
 //
 // A new worker's weight rises from 10% to 100% in balance.RampDuration. A worker is
 // ejected after three slow paces that its load does not explain (see balance.EjectOutliers), and each repeated

@@ -43,8 +43,8 @@ type Config struct {
 	DefaultMaxTokens uint32 `yaml:"default_max_tokens"`
 	// PrefixCacheTokens is the capacity of each version's prefix cache. A cached
 	// prefix costs no prefill time. It is 0 (off) by default so that latency does
-	// not depend on earlier requests; set it, with PrefillRate, to measure prefix
-	// affinity. See journal/worker-engine.md.
+	// not depend on earlier requests; set it, with PrefillRate, to measure cache
+	// hits. See journal/worker-engine.md.
 	PrefixCacheTokens uint32 `yaml:"prefix_cache_tokens"`
 }
 

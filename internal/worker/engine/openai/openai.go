@@ -93,6 +93,7 @@ func (e *Engine) Load(ctx context.Context, weights *store.Version) (engine.Insta
 		return nil, err
 	}
 	server.inspectServer(ctx)
+	server.inspectCapacity(ctx)
 	server.process.output.beginRedaction()
 	return newInstance(server, files), nil
 }

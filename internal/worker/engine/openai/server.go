@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 	"github.com/gulmora/gulmora/internal/worker/engine/profile"
 )
@@ -29,6 +30,7 @@ type server struct {
 	// endpoint refuses to dial a port until the server is ready.
 	endpoint endpoint
 	client
+	capacity engine.Capacity
 	// link is the server's {directory}. linkError is why that is the version's own directory instead.
 	link      string
 	linkError error
