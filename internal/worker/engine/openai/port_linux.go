@@ -20,6 +20,8 @@ func (e portEndpoint) excludeLaterListeners() error {
 	defer unix.Close(descriptor)
 	err = errors.Join(
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+		// Connections of the port's earlier server, in TIME_WAIT, would otherwise fail the bind.
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		unix.Bind(descriptor, &unix.SockaddrInet4{Port: e.port, Addr: [4]byte{127, 0, 0, 1}}),
 	)
 	if errors.Is(err, unix.EADDRINUSE) {
