@@ -92,12 +92,15 @@ func (s *simulation) changeGoal() {
 			version.Profile = getProfile(digest)
 		}
 		s.goal.Versions[digest] = version
-		if s.engineLimit == 1 && !controlapi.IsReference(desired, workerName) && s.draw(0.9) {
+		if s.draw(0.9) {
 			s.goal.Retainable = append(s.goal.Retainable, digest)
 		}
 		if !controlapi.IsReference(desired, workerName) && (index == 0 || s.draw(0.7)) && s.canHold(len(s.goal.Planned)+1, totalBytes+version.SizeBytes) {
 			s.goal.Planned, totalBytes = append(s.goal.Planned, digest), totalBytes+version.SizeBytes
 		}
+	}
+	if len(s.goal.Planned) != 1 {
+		s.goal.Retainable = nil
 	}
 	for _, engine := range s.machine.ListEngines() {
 		if _, isStaged := s.goal.Versions[engine.Version]; !isStaged && s.draw(0.8) {
@@ -148,10 +151,14 @@ func (s *simulation) reconcile() {
 		if !subject.isAsleep {
 			awakeCount, totalBytes = awakeCount+1, totalBytes+getSize(subject.version)
 		}
-		require.False(s, subject.isAsleep && !subject.isStopping && !slices.Contains(s.goal.Retainable, subject.version), "a sleeper exceeds host memory")
+		isRejected := subject.isWrong && s.findRecord(subject).GetIsAgreed() && len(s.findRecord(subject).GetAccepted()) > 0
+		if subject.isAsleep && !subject.isStopping {
+			require.Contains(s, s.goal.Retainable, subject.version, "a sleeper exceeds host memory")
+			require.False(s, isRejected, "a rejected engine counts as prepared")
+		}
 		if subject.isOffered {
 			require.False(s, offered[subject.version], "two engines serve one version")
-			require.False(s, subject.isWrong && s.findRecord(subject).GetIsAgreed() && len(s.findRecord(subject).GetAccepted()) > 0, "a rejected engine serves")
+			require.False(s, isRejected, "a rejected engine serves")
 			require.False(s, subject.hasCrashed, "a crashed engine serves")
 			offered[subject.version] = true
 		}
