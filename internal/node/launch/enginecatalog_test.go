@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/node/fingerprint"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai"
@@ -20,7 +20,7 @@ func TestWorkerAdoptsNewEngineCommandsAndNeverRedefinesOne(t *testing.T) {
 	const base = `{role: worker, name: w, site: s, listen: "127.0.0.1:1", address: "127.0.0.1:1", data_dir: data, tls: {ca: a, certificate: b, key: c}, controls: [{name: c, role: control, site: s, address: "127.0.0.1:2"}],
 		worker: {engine: {type: openai, openai: {command: [old, "{directory}", "{port}"]`
 	const next = `, commands: {next: [new, "{directory}", "{port}"]}`
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var settingsHash atomic.Value
 		watcher := catalogWatcher{
 			path: filepath.Join(t.TempDir(), "config.yaml"), running: DefaultConfig(), logger: slog.New(slog.DiscardHandler),
