@@ -45,18 +45,24 @@ func newInstance(loaded *server, files *store.Snapshot) *instance {
 // StartStream implements engine.Instance.
 func (i *instance) StartStream(ctx context.Context, request *workerv1.Request, sink engine.Sink) {
 	go func() {
-		i.requests.RLock()
-		defer i.requests.RUnlock()
-		if i.lifetime.Err() != nil {
-			sink.End(streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED, "the engine no longer holds the version"))
+		if err := i.useServer(ctx, func(ctx context.Context) error { i.runRequest(ctx, request, sink); return nil }); err != nil {
+			sink.End(streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NOT_LOADED, err.Error()))
 			sink.Flush()
-			return
 		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(i.lifetime, cancel)()
-		i.runRequest(ctx, request, sink)
 	}()
+}
+
+// useServer calls send unless the instance has ended. Detach cancels the call, and waits for it.
+func (i *instance) useServer(ctx context.Context, send func(context.Context) error) error {
+	i.requests.RLock()
+	defer i.requests.RUnlock()
+	if i.lifetime.Err() != nil {
+		return errors.New("the engine no longer holds the version")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(i.lifetime, cancel)()
+	return send(ctx)
 }
 
 // Detach implements engine.Swappable.
@@ -75,9 +81,12 @@ func (i *instance) Close() {
 
 func (i *instance) Failed() <-chan error { return i.failed }
 
+// CheckHealth counts as a request, because SGLang's check generates a token, which must not reach a sleeper.
 func (i *instance) CheckHealth(ctx context.Context) error {
-	_, err := queryPath(ctx, i.endpoint, i.config.HealthPath)
-	return err
+	return i.useServer(ctx, func(ctx context.Context) error {
+		_, err := queryPath(ctx, i.endpoint, i.config.HealthPath)
+		return err
+	})
 }
 
 func (i *instance) SampleActivity() subprocess.Activity { return i.process.SampleActivity() }
