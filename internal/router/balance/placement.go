@@ -73,9 +73,14 @@ func getUtilizationLimit(workers []Worker) float64 {
 // ChooseForPacking returns the index of the first worker whose engine is nearly idle, and otherwise that
 // with the least backlog. The workers that the leader drains last thus fill first, and no stream moves twice.
 // Those of the unmovable pool come last, since its streams would overflow to others. ok is false if each
-// worker is full, lacks KV memory, or is above maxBacklog.
-func (p Pools) ChooseForPacking(workers []Worker, maxBacklog time.Duration) (index int, ok bool) {
+// worker is full, lacks KV memory, or is above maxBacklog. promptHash rotates the first half of the order, because
+// all routers start to drain a worker before they learn of each other's prompts.
+func (p Pools) ChooseForPacking(workers []Worker, maxBacklog time.Duration, promptHash uint64) (index int, ok bool) {
+	rotatedCount := (len(workers) - p.MovableStart + 1) / 2
 	for offset := range workers {
+		if offset < rotatedCount {
+			offset = (offset + int(promptHash%uint64(rotatedCount))) % rotatedCount
+		}
 		candidate := (p.MovableStart + offset) % len(workers)
 		switch worker := workers[candidate]; {
 		case !worker.hasFreeSlot() || worker.LacksKVMemory() || worker.Backlog > maxBacklog:

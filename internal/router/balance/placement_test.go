@@ -68,7 +68,7 @@ func TestRequestLeavesItsPoolOnlyForALongCachedPrefix(t *testing.T) {
 func TestPackingSkipsAWorkerWithoutKVMemory(t *testing.T) {
 	workers := newWorkers(8, 8)
 	workers[0].KVExcess = 1
-	index, _ := SplitPools(2, 0).ChooseForPacking(workers, time.Second)
+	index, _ := SplitPools(2, 0).ChooseForPacking(workers, time.Second, 0)
 	require.Equal(t, 1, index)
 }
 
@@ -76,7 +76,7 @@ func TestPackingFillsTheFirstWorkersAsFastAsTheirPrefillAllows(t *testing.T) {
 	for prefillDuration, expected := range map[time.Duration][]int{0: {1, 1, 1, 2, 2, 2, 0, 0, 0}, time.Second: {1, 2, 0, 1, 2, 0}} {
 		workers, pools := newWorkers(3, 3, 3), SplitPools(3, 0.34)
 		var actual []int
-		for index, ok := pools.ChooseForPacking(workers, time.Second); ok; index, ok = pools.ChooseForPacking(workers, time.Second) {
+		for index, ok := pools.ChooseForPacking(workers, time.Second, 0); ok; index, ok = pools.ChooseForPacking(workers, time.Second, 0) {
 			actual = append(actual, index)
 			workers[index].Load++
 			workers[index].Backlog += prefillDuration

@@ -20,12 +20,17 @@ const (
 	drainPassInterval = 20 * time.Millisecond
 	// maxStartsPerPass bounds the burst of migrations to engines whose prefill costs little.
 	maxStartsPerPass = 32
-	// A reserve covers a margin, the stream's own prefill with a factor, and queuedPromptCount mean prompts of all routers.
-	// Too large a reserve costs only a fifth of its coverage in drain time. Too small a one costs a prefill.
+	// A site's routers together start migrations at up to startRateFactor times the rate of the targets' prefill.
+	// They learn of each other's prompts only in the next pass, so a larger burst exceeds the backlog that the reserves hide.
+	startRateFactor = 2
+	// A reserve covers a margin, the stream's own prefill with a factor, the target's backlog, and racingPromptCount mean prompts
+	// that other routers send it at the same time. Too small a reserve costs a prefill, and delays the drain by more than a second.
 	coverageMargin    = 150 * time.Millisecond
 	ownPrefillFactor  = 1.25
-	queuedPromptCount = 5
-	// A worker takes a router's migrations up to a prefill backlog. The first source may queue most of its
+	racingPromptCount = 2
+	// unknownPromptCount mean prompts stand for a backlog that the router does not know or choose.
+	unknownPromptCount = 4
+	// A worker takes migrations up to a prefill backlog. The first source may queue most of its
 	// streams at once. While a source has a stream to start, later ones use only the engines that it leaves idle.
 	firstSourceBacklog, migrationBacklog, idleBacklog = 600 * time.Millisecond, 200 * time.Millisecond, 20 * time.Millisecond
 	// Once a request has waited for maxPrecededWait, the first source keeps its claim to slots, but gets only the prefill that new requests leave.
@@ -54,6 +59,8 @@ type drainPass struct {
 	// hasWaitingStreams means that the next pass can probably start a target.
 	hasWaitingStreams bool
 	startedCount      int
+	// ownShare is this router's share of the current source's streams.
+	ownShare float64
 }
 
 // versionDrain is a pass's state of one version.
@@ -65,8 +72,8 @@ type versionDrain struct {
 	precedingLoad int
 	// maxBacklog applies to the current source, and nextMaxBacklog to the later ones.
 	maxBacklog, nextMaxBacklog time.Duration
-	// isBusy is indexed by whether a peer may serve. It means that the scheduler has declined a stream.
-	isBusy map[bool]bool
+	// minBacklogs is indexed by whether a peer may serve. The scheduler has declined a stream with each lower limit.
+	minBacklogs map[bool]time.Duration
 }
 
 // drainCandidate is a stream that can migrate.
@@ -108,14 +115,14 @@ func (p *drainPass) getVersion(digest core.Digest) *versionDrain {
 		if targets.longestWait > maxPrecededWait {
 			maxBacklog = migrationBacklog
 		}
-		p.versions[digest] = &versionDrain{migrationTargets: targets, maxBacklog: maxBacklog, nextMaxBacklog: maxBacklog, isBusy: map[bool]bool{}}
+		p.versions[digest] = &versionDrain{migrationTargets: targets, maxBacklog: maxBacklog, nextMaxBacklog: maxBacklog, minBacklogs: map[bool]time.Duration{}}
 	}
 	return p.versions[digest]
 }
 
 // drainSource begins with the longest streams, so that the shortest may end while they wait.
 func (p *drainPass) drainSource(source drainSource) {
-	p.precedesQueue = source.precedesQueue
+	p.precedesQueue, p.ownShare = source.precedesQueue, min(float64(source.upstream.CountStreams())/float64(max(source.streamCount, 1)), 1)
 	for _, version := range p.versions {
 		version.maxBacklog = version.nextMaxBacklog
 	}
@@ -193,21 +200,17 @@ func (p *drainPass) estimateDrainDuration(stream *Stream) time.Duration {
 	return minDrainDuration + max(queueDuration, p.estimate.GetDuration(stream.countPrefillBytes()))
 }
 
-// advanceMigration fills the stream's reserve if a slot is left for it, and then starts its target.
+// advanceMigration fills the stream's reserve, and starts a target as soon as a slot is left for it, on a worker whose backlog the reserve hides.
 func (p *drainPass) advanceMigration(stream *Stream) {
 	version, warmed := p.getVersion(stream.getDigest()), stream.migration.getWarmedTarget()
 	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.spareSlotCount < 0 || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
-	if warmed == nil {
-		isClaimed := false
-		if !p.yieldsToQueue(stream) {
-			isClaimed = version.claimSlot(mayUsePeer)
-		}
-		if !isClaimed {
-			if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled {
-				sink.requestMigration()
-			}
-			return
-		}
+	hasSlot := warmed != nil || !p.yieldsToQueue(stream) && version.claimSlot(mayUsePeer)
+	if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled && !hasSlot {
+		sink.requestMigration()
+	}
+	// A rollout drains a worker shortly before there is room for its streams, so that each freed slot is used at once.
+	if !hasSlot && len(p.desired.GetAssignments()) == 0 {
+		return
 	}
 	if stream.migration == nil {
 		stream.migration = &migration{stream: stream}
@@ -215,30 +218,53 @@ func (p *drainPass) advanceMigration(stream *Stream) {
 	p.hasWaitingStreams = true
 	moved, ownDuration := stream.migration, p.estimate.GetDuration(stream.countPrefillBytes())
 	isWarmUp := ownDuration > warmUpThreshold && p.estimate.HasPrefixCache() && !moved.hasWarmedUp && version.localSlotCount > 0
-	coverage := coverageMargin + p.estimate.TokenInterval + queuedPromptCount*p.estimate.MeanDuration
+	// The backlog of a peer's worker is not known, and a warmed target is taken whatever its backlog.
+	unknownWait := min(migrationBacklog, unknownPromptCount*p.estimate.MeanDelay)
+	peerWait := version.longestRoundTrip + unknownWait
+	prefillDuration := coverageMargin + p.estimate.FixedDuration + racingPromptCount*p.estimate.MeanDuration
+	maxBacklog := version.maxBacklog
 	switch {
 	case isWarmUp:
-		coverage, mayUsePeer = 0, false
-	case warmed == nil:
-		coverage += time.Duration(ownPrefillFactor * float64(ownDuration))
+		moved.fillReserve(0, 0, p.now)
+		mayUsePeer = false
+	case warmed != nil:
+		maxBacklog = moved.fillReserve(prefillDuration+unknownWait, 0, p.now)
+	default:
+		coveredWait := moved.fillReserve(prefillDuration+time.Duration(ownPrefillFactor*float64(ownDuration)), max(firstSourceBacklog, peerWait), p.now)
+		maxBacklog, mayUsePeer = min(maxBacklog, coveredWait), mayUsePeer && coveredWait >= peerWait
 	}
-	if mayUsePeer {
-		coverage += version.longestRoundTrip
-	}
-	isReady := moved.fillReserve(coverage, p.now)
-	if !isReady || p.startedCount == maxStartsPerPass || warmed == nil && version.isBusy[mayUsePeer] {
+	if hasSlot && !p.startMigration(stream, maxBacklog, mayUsePeer, isWarmUp) {
 		version.nextMaxBacklog = idleBacklog
-		return
 	}
-	target := p.assignTarget(stream, warmed, mayUsePeer)
+}
+
+// startMigration declines a negative maxBacklog.
+func (p *drainPass) startMigration(stream *Stream, maxBacklog time.Duration, mayUsePeer, isWarmUp bool) (isStarted bool) {
+	version, moved := p.getVersion(stream.getDigest()), stream.migration
+	warmed := moved.getWarmedTarget()
+	if maxBacklog < 0 || p.startedCount >= p.getStartLimit(version) || warmed == nil && maxBacklog < version.minBacklogs[mayUsePeer] {
+		return false
+	}
+	target := p.assignTarget(stream, warmed, mayUsePeer, maxBacklog)
 	if target.upstream == nil {
 		// What one stream avoids says nothing about the others.
-		version.isBusy[mayUsePeer] = len(moved.listAvoided(p.now)) == 1 && !isLowPriority(stream.request)
-		version.nextMaxBacklog = idleBacklog
-		return
+		if len(moved.listAvoided(p.now)) == 1 && !isLowPriority(stream.request) {
+			version.minBacklogs[mayUsePeer] = maxBacklog + 1
+		}
+		return false
 	}
 	p.startedCount++
 	moved.startTarget(target, isWarmUp, p.now)
+	return true
+}
+
+// getStartLimit returns the migrations that this router may start in one pass.
+func (p *drainPass) getStartLimit(version *versionDrain) int {
+	if p.estimate.MeanDelay == 0 || version.workerCount == 0 {
+		return maxStartsPerPass
+	}
+	siteCount := startRateFactor * float64(version.workerCount) * float64(drainPassInterval) / float64(p.estimate.MeanDelay)
+	return int(min(math.Ceil(siteCount*p.ownShare), maxStartsPerPass))
 }
 
 func (v *versionDrain) claimSlot(mayUsePeer bool) (isClaimed bool) {
@@ -253,9 +279,9 @@ func (v *versionDrain) claimSlot(mayUsePeer bool) (isClaimed bool) {
 	return true
 }
 
-func (p *drainPass) assignTarget(stream *Stream, warmed *upstream, mayUsePeer bool) attempt {
+func (p *drainPass) assignTarget(stream *Stream, warmed *upstream, mayUsePeer bool, maxBacklog time.Duration) attempt {
 	request := stream.newSlotRequest(p.now)
-	request.setMigration(mayUsePeer, stream.migration.listAvoided(p.now), p.getVersion(stream.getDigest()).maxBacklog)
+	request.setMigration(mayUsePeer, stream.migration.listAvoided(p.now), maxBacklog)
 	if request.precedesQueue = p.precedesQueue; p.precedesQueue {
 		request.rank = waitqueue.RankLeadingDrain
 	}

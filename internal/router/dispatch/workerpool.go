@@ -67,8 +67,8 @@ func (p *workerPool) applyStatus(sender *worker, status workerStatus, now time.T
 			p.receivedBytes[site] += max(byteCount-sender.status.GetReceivedBytes()[site], 0)
 		}
 	}
+	p.restarts.applyStatus(sender.member.Name, sender.status, status, now)
 	sender.status = status
-	p.restarts.applyStatus(sender.member.Name, status, now)
 }
 
 // hasVersion reports whether any worker, full or not, can serve digest.
@@ -177,7 +177,7 @@ func (p *workerPool) chooseMeasuredCandidate(defaultIndex int) int {
 
 // chooseMigrationCandidate packs only during a rollout, in which further drains follow.
 func (p *workerPool) chooseMigrationCandidate(pools balance.Pools, request balance.Request, maxBacklog time.Duration) placement {
-	index, ok := pools.ChooseForPacking(p.candidateLoads, maxBacklog)
+	index, ok := pools.ChooseForPacking(p.candidateLoads, maxBacklog, request.PromptHash)
 	if ok && !p.areDrainsAssigned {
 		index, _ = balance.ChooseByCost(p.candidateLoads, request)
 	}

@@ -8,7 +8,7 @@
 //
 //  1. Call SetCoverage, and pass each output of the source to Append.
 //  2. After each Append, and at GetDeadline, send the result of TakeDue to the client.
-//  3. Once IsReady, call Seal, and start the target from the client's output and the result.
+//  3. Once GetCoveredDuration suffices for a target, call Seal, and start the target from the client's output and the result.
 //  4. At the target's first output, send TakeSealed, unless IsOverrun. Otherwise send TakeAll.
 package pacing
 
@@ -54,7 +54,7 @@ func NewBuffer(tokenInterval time.Duration, lastTokenAt, now time.Time) *Buffer 
 	return &Buffer{tokenInterval: tokenInterval, gap: max(MaxGap, 2*tokenInterval), releasedAt: lastTokenAt, fillStartedAt: now}
 }
 
-// SetCoverage sets the time to the target's first output that the reserve must hide.
+// SetCoverage sets the time to the target's first output that a full reserve hides.
 func (b *Buffer) SetCoverage(coverage time.Duration) {
 	b.coverage, b.reserveCount = coverage, int(math.Ceil(float64(coverage)/float64(b.gap)))
 }
@@ -84,14 +84,17 @@ func (b *Buffer) isStep(index int) bool {
 	return len(text) > 0
 }
 
-// IsReady reports whether the reserve hides the coverage. It is also true once a source that
-// keeps its rate would have filled it twice, because a silent source has nothing to hide.
-func (b *Buffer) IsReady(now time.Time) bool {
+// GetCoveredDuration returns the time that the reserve hides now. It is at least the coverage once a source that
+// keeps its rate would have filled the reserve twice, because a silent source has nothing to hide.
+func (b *Buffer) GetCoveredDuration(now time.Time) time.Duration {
 	// The gap that is in progress counts, so a short coverage needs no reserve.
-	remaining := max(b.GetDeadline().Sub(now), 0) + time.Duration(b.stepCount)*b.gap
+	covered := max(b.GetDeadline().Sub(now), 0) + time.Duration(b.stepCount)*b.gap
 	// The source adds one step in each interval, and the client takes one in each gap.
 	fillDuration := float64(b.coverage) * float64(b.tokenInterval) / float64(b.gap-b.tokenInterval)
-	return remaining >= b.coverage || now.Sub(b.fillStartedAt) > 2*time.Duration(fillDuration)+b.gap
+	if now.Sub(b.fillStartedAt) > 2*time.Duration(fillDuration)+b.gap {
+		return max(covered, b.coverage)
+	}
+	return covered
 }
 
 // Seal returns the reserve, which belongs to the target's checkpoint. The result is valid until the next call of a Take method.

@@ -40,7 +40,7 @@ func simulateMigration(t *testing.T, tokenInterval, coverage, prefillDuration ti
 			buffer.Append(newToken(fmt.Sprint(sourceCount)))
 		}
 		receive(elapsed, buffer.TakeDue(startTime.Add(elapsed)))
-		if checkpointCount < 0 && buffer.IsReady(startTime.Add(elapsed)) {
+		if checkpointCount < 0 && buffer.GetCoveredDuration(startTime.Add(elapsed)) >= coverage {
 			sealedAt, checkpointCount = elapsed, clientCount+len(buffer.Seal())
 		}
 		if checkpointCount >= 0 && elapsed == sealedAt+prefillDuration {

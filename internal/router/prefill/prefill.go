@@ -28,6 +28,8 @@ const (
 // Estimate is a snapshot of a Meter. The zero value says that prefill is free.
 type Estimate struct {
 	TokenInterval time.Duration
+	// FixedDuration is the time to the first token of an empty prompt.
+	FixedDuration time.Duration
 	// MeanDuration is that of a mean prompt without a cache.
 	MeanDuration time.Duration
 	// MeanDelay is the part of MeanDuration for which that prompt delays others. An engine may prefill several at once.
@@ -170,6 +172,7 @@ func (m *Meter) GetEstimate() Estimate {
 	}
 	return Estimate{
 		TokenInterval:    time.Duration(m.tokenInterval.getValue() * float64(time.Second)),
+		FixedDuration:    time.Duration(m.getFixedSecondsLocked() * float64(time.Second)),
 		MeanDuration:     time.Duration(meanSeconds * float64(time.Second)),
 		MeanDelay:        time.Duration(delayShare * meanSeconds * float64(time.Second)),
 		HasMeasuredDelay: hasMeasuredDelay,
