@@ -222,12 +222,21 @@ func (d *diagnosis) checkIdentities() {
 // countReloadingSlots returns the slots that a progressing cutover has taken out of service. The plan counts on
 // the full workers and the queue that result, so those are no problem.
 func (d *diagnosis) countReloadingSlots(site *controlv1.SiteStatus) int64 {
-	rollout := d.status.GetRollout()
-	isWaiting := rollout.GetStaged() || rollout.GetPaused() != nil
-	if state := rollout.GetState(); state == controlv1.RolloutState_ROLLOUT_STATE_STALLED || state == controlv1.RolloutState_ROLLOUT_STATE_STAGING && isWaiting {
+	if d.isRolloutWaiting() {
 		return 0
 	}
 	return site.GetReloadingSlots()
+}
+
+// expectsQueue reports whether a progressing cutover explains a site's queue, which outlasts the reloads.
+func (d *diagnosis) expectsQueue(site *controlv1.SiteStatus) bool {
+	return d.countReloadingSlots(site) > 0 || d.status.GetHasCutoverQueue() && !d.isRolloutWaiting()
+}
+
+func (d *diagnosis) isRolloutWaiting() bool {
+	rollout := d.status.GetRollout()
+	state, isHeld := rollout.GetState(), rollout.GetStaged() || rollout.GetPaused() != nil
+	return state == controlv1.RolloutState_ROLLOUT_STATE_STALLED || state == controlv1.RolloutState_ROLLOUT_STATE_STAGING && isHeld
 }
 
 func (d *diagnosis) checkCapacity() {
@@ -241,6 +250,6 @@ func (d *diagnosis) checkCapacity() {
 	d.addSiteProblem(utilizationHigh, fmt.Sprintf("Over %d%% of the serving slots are occupied", maxUtilizationPercent), func(site *controlv1.SiteStatus) (string, bool) {
 		occupiedSlots := controlapi.CountOccupiedSlots(site)
 		isHigh := site.GetServingSlots() > 0 && 100*occupiedSlots > maxUtilizationPercent*site.GetServingSlots()
-		return fmt.Sprintf("%d of %d", occupiedSlots, site.GetServingSlots()), isHigh && d.countReloadingSlots(site) == 0
+		return fmt.Sprintf("%d of %d", occupiedSlots, site.GetServingSlots()), isHigh && !d.expectsQueue(site)
 	})
 }

@@ -32,7 +32,7 @@ func (d *diagnosis) checkTraffic() {
 	d.checkFailures(errorRateHigh, "are refused or fail", d.limits.ErrorShare, (*controlv1.Traffic).GetErrorRates)
 	d.checkFailures(rejectionRateHigh, "get a 4xx status", d.limits.RejectionShare, (*controlv1.Traffic).GetRejectionRates)
 	d.checkLatency(firstTokenSlow, "to the first token", d.limits.FirstTokenP95, func(site *controlv1.SiteStatus) *controlv1.Latency {
-		if d.countReloadingSlots(site) > 0 {
+		if d.expectsQueue(site) {
 			return nil
 		}
 		return site.GetTraffic().GetFirstToken()

@@ -97,9 +97,14 @@ func (s step) proposeActivation(isEarly bool) {
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_Activate{Activate: activate}}})
 }
 
-// proposeEarlyActivation begins an attempt only if every holder is responsive, and recent attempts kept their leader.
+// canActivateEarly reports whether every holder is responsive, and recent attempts kept their leader.
+func (s step) canActivateEarly() bool {
+	return s.config.EarlyRelease && s.now >= s.interruptions.suspensionEnd && len(s.listRouters(s.isUnresponsive)) == 0
+}
+
+// proposeEarlyActivation begins an attempt only if canActivateEarly.
 func (s step) proposeEarlyActivation(begin *controlv1.BeginEarlyActivation) {
-	if !s.config.EarlyRelease || s.now < s.interruptions.suspensionEnd || isPending(s.leader, (*controlv1.Entry).GetBeginEarlyActivation) || len(s.listRouters(s.isUnresponsive)) > 0 {
+	if !s.canActivateEarly() || isPending(s.leader, (*controlv1.Entry).GetBeginEarlyActivation) {
 		return
 	}
 	isAppended := s.propose(proposal{

@@ -18,6 +18,8 @@ const (
 	dividedPrefillTimeConstant = 5 * time.Minute
 	// prefillRecoveryTime is how long the routers' means still include that period.
 	prefillRecoveryTime = 30 * time.Second
+	// streamSizeTimeConstant is the period over which the KV memory of a mean stream is measured.
+	streamSizeTimeConstant = 15 * time.Second
 	// minTrafficRate is the requests a second below which shares of them say little.
 	minTrafficRate = 0.5
 	// noCapacityCode is the API's error code for a request that got no slot.
@@ -33,6 +35,8 @@ type fleetDemand struct {
 	prefillSampledAt               clock.Instant
 	// prefillRecoversAt is when the reports are valid again.
 	prefillRecoversAt clock.Instant
+	// kvSlots and activeStreams are the smoothed sums of the sites' reports.
+	kvSlots, activeStreams float64
 	// lastRequestAt is 0 until this leader learns of a request.
 	lastRequestAt clock.Instant
 	// refusedShare is the share of the requests in the routers' traffic reports that got no slot.
@@ -42,11 +46,24 @@ type fleetDemand struct {
 	isRateMissing bool
 	// busyRouterCount is the number of routers that have open streams.
 	busyRouterCount int
+	cutoverQueue    cutoverQueue
 }
 
 // getStreamCount returns the concurrent streams that all clients need.
 func (d *fleetDemand) getStreamCount() float64 {
 	return d.SumDemand(core.GetAllCohorts()).GetStreamCount()
+}
+
+// getSlotsPerStream returns how many slots' share of the KV memory a mean stream uses, or 1 if that is less.
+func (d *fleetDemand) getSlotsPerStream() float64 {
+	return max(d.kvSlots/max(d.activeStreams, 1), 1)
+}
+
+// limitSlotsByKVMemory lowers each worker's Slots to the mean streams that its KV memory holds.
+func (d *fleetDemand) limitSlotsByKVMemory(workers []planner.Worker) {
+	for index := range workers {
+		workers[index].Slots = math.Ceil(workers[index].Slots / d.getSlotsPerStream())
+	}
 }
 
 // hasClientIDs reports whether a request of about the last minute has had a client ID.
@@ -116,9 +133,12 @@ func (l *leader) listRouterReports(site state.Site, now clock.Instant) []*contro
 func (l *leader) sampleDemand(now clock.Instant) {
 	var sample planner.LoadSample
 	var endedCount, refusedCount uint64
+	var kvSlots, activeStreams int64
 	requestRates, isRateMissing := make([]float64, core.CohortCount), false
 	l.demand.busyRouterCount = 0
 	for _, site := range l.state.ListSites() {
+		siteReport := l.getSiteView(site, now).report
+		kvSlots, activeStreams = kvSlots+max(siteReport.GetKvSlots(), siteReport.GetActiveStreams()), activeStreams+siteReport.GetActiveStreams()
 		for _, report := range l.listRouterReports(site, now) {
 			addCounts(sample.CohortCounts[:], report.GetLoad().GetCohortStreamCounts())
 			addCounts(sample.YoungerCounts[:], report.GetLoad().GetYoungerStreamCounts())
@@ -145,6 +165,10 @@ func (l *leader) sampleDemand(now clock.Instant) {
 		elapsed = math.MaxInt64 // The earlier samples were incomplete.
 	}
 	l.demand.AddSample(&sample, elapsed)
+	l.demand.cutoverQueue.recordSample(sample.QueuedCount, now)
+	weight := -math.Expm1(-elapsed.Seconds() / streamSizeTimeConstant.Seconds())
+	l.demand.kvSlots += weight * (float64(kvSlots) - l.demand.kvSlots)
+	l.demand.activeStreams += weight * (float64(activeStreams) - l.demand.activeStreams)
 	l.demand.sampledAt = now
 }
 

@@ -48,6 +48,7 @@ func (a assessment) measureFleet() *measuredFleet {
 			}
 		}
 		fleet.applyNewerCapacity(site, a.getSiteView(site.Site, a.now).renewal.GetCapacity())
+		a.demand.limitSlotsByKVMemory(fleet.Workers[firstIndex:])
 		measured := fleet.applyRouterReports(firstIndex, a.listRouterReports(site.Site, a.now))
 		measured.OccupiedSlots = float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())
 		measured.HasLoadedIncoming = a.getSiteProgress(site.Name).readySlots > 0

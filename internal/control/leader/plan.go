@@ -65,6 +65,7 @@ func (a assessment) getPlan() *capacityPlan {
 		fleet := a.measureFleet()
 		a.plan = &capacityPlan{Plan: planner.ComputePlan(&fleet.Fleet, policy), fleet: fleet, stateIndex: stateIndex, liveSites: a.gate.Sites, policy: policy, computedAt: a.now}
 		a.plan.isCommitPermitted = a.isCommitPermitted()
+		a.demand.cutoverQueue.recordPlan(a.plan.Plan, a.now)
 	}
 	return a.plan
 }

@@ -45,6 +45,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		RolledBack:      l.describeRolledBack(rollout),
 		VersionShares:   l.listVersionShares(),
 		Swaps:           l.describeSwaps(now),
+		HasCutoverQueue: l.demand.cutoverQueue.isRecent(now),
 		ClusterVersion:  c.state.GetClusterVersion(),
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),

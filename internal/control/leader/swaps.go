@@ -64,10 +64,11 @@ func formatWitnesses(version *controlv1.VersionRecord) string {
 func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 	desired := l.state.GetDesiredState()
 	fleet := swapcheck.Fleet{Desired: desired, IsRollingOut: l.state.GetIncomingRollout() != nil || len(desired.GetAssignments()) > 0}
+	fleet.HasCutoverQueue = l.demand.cutoverQueue.isRecent(now)
 	fleet.Workers = make([]swapcheck.Worker, 0, len(desired.GetRegistry().GetMembers()))
 	var occupiedSlots float64
 	for _, site := range l.state.ListSites() {
-		occupiedSlots += float64(l.getSiteView(site, now).report.GetActiveStreams())
+		occupiedSlots += float64(controlapi.CountOccupiedSlots(l.getSiteView(site, now).report))
 		// A drained router still reports its site's workers, but sends them no requests.
 		isReachable := slices.ContainsFunc(site.Routers, func(router string) bool {
 			return !controlapi.FindMember(desired.GetRegistry(), router).GetDrained() && l.findRunningView(router, now) != nil

@@ -39,6 +39,8 @@ type Fleet struct {
 	StreamCount, SlackShare float64
 	// IsRollingOut means that a rollout or a rollback is in progress.
 	IsRollingOut bool
+	// HasCutoverQueue means that StreamCount may include a queue that reloads have caused.
+	HasCutoverQueue bool
 }
 
 // Worker is one machine.
@@ -58,8 +60,8 @@ type Job struct {
 	absences timerSet[string]
 	// waits runs for each row for which a swapped engine waits.
 	waits timerSet[rowKey]
-	// overload runs while the load needs the reference workers.
-	overload timerSet[struct{}]
+	// overload runs while the load needs the reference workers, by the timeout after which one returns to service.
+	overload timerSet[time.Duration]
 	// gateBlocks runs for each reference worker whose site meets the gate only with it.
 	gateBlocks timerSet[gateKey]
 	// selectableAt is the earliest time at which a worker becomes a reference.

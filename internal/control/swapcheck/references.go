@@ -22,6 +22,8 @@ const (
 	deviationCount = 3
 	// overloadTimeout exceeds the queue of a cutover, which ends long before a returning worker has started.
 	overloadTimeout = 30 * time.Second
+	// Outside a cutover, saturationTimeout applies while saturatedDeviationCount standard deviations of random arrivals do not fit.
+	saturationTimeout, saturatedDeviationCount = 3 * time.Second, 2
 	// reselectionDelay follows a return to service, so that a load near the limit does not restart engines all the time.
 	reselectionDelay = 10 * time.Minute
 	// absenceTimeout is how long a reference worker may be unreachable before another replaces it.
@@ -89,8 +91,7 @@ func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) 
 			names = append(names, name)
 		}
 	}
-	isOverloaded := len(j.references) > 0 && fleet.sumServingSlots() < max((1+fleet.SlackShare)*fleet.StreamCount, 1) &&
-		j.overload.renew(struct{}{}, j.now) >= overloadTimeout
+	isOverloaded := len(j.references) > 0 && j.isOverloaded(fleet)
 	for _, worker := range slices.Backward(j.references) {
 		engine := worker.Report.GetReference()
 		isUseless := slices.ContainsFunc(scopes, func(scope *scopeView) bool {
@@ -105,6 +106,14 @@ func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) 
 		}
 	}
 	return names
+}
+
+// isOverloaded reports whether the serving workers have long lacked their slack, or are so full that requests are about to queue.
+func (j *Job) isOverloaded(fleet Fleet) bool {
+	hasLasted := func(timeout time.Duration) bool { return j.overload.renew(timeout, j.now) >= timeout }
+	slots := fleet.sumServingSlots()
+	isSaturated := !fleet.IsRollingOut && !fleet.HasCutoverQueue && slots < fleet.StreamCount+saturatedDeviationCount*math.Sqrt(fleet.StreamCount)
+	return slots < max((1+fleet.SlackShare)*fleet.StreamCount, 1) && hasLasted(overloadTimeout) || isSaturated && hasLasted(saturationTimeout)
 }
 
 // sumServingSlots returns the slots of the workers that serve, or will once their engines have loaded.

@@ -413,9 +413,11 @@ type Status struct {
 	// Only with include_nodes: the ephemeral workers that left at cluster version 5 or later, and may return.
 	DepartedWorkers []string `protobuf:"bytes,150,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
 	// Absent until the fleet first has witnesses, also after a recovery.
-	Witnesses     *WitnessStatus `protobuf:"bytes,160,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnesses *WitnessStatus `protobuf:"bytes,160,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The sites' figures include requests that have queued because workers reloaded.
+	HasCutoverQueue bool `protobuf:"varint,121,opt,name=has_cutover_queue,json=hasCutoverQueue,proto3" json:"has_cutover_queue,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -600,6 +602,13 @@ func (x *Status) GetWitnesses() *WitnessStatus {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Status) GetHasCutoverQueue() bool {
+	if x != nil {
+		return x.HasCutoverQueue
+	}
+	return false
 }
 
 // VersionShare is the part of the clients that is admitted at one epoch. Shares are from 0 to 1.
@@ -1426,7 +1435,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xcb\b\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xf7\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1451,7 +1460,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\x12E\n" +
 	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\x12*\n" +
 	"\x10departed_workers\x18\x96\x01 \x03(\tR\x0fdepartedWorkers\x12@\n" +
-	"\twitnesses\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.WitnessStatusR\twitnesses\"\xd1\x01\n" +
+	"\twitnesses\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.WitnessStatusR\twitnesses\x12*\n" +
+	"\x11has_cutover_queue\x18y \x01(\bR\x0fhasCutoverQueue\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
