@@ -1,10 +1,11 @@
 # Witness leases
 
-**This protocol is modelled, and not built.** The product still refuses every request one TTL after the control majority is lost.
+This protocol was modelled in Spin, then run in the simulation, and is now the product's. [docs/leases.md](../docs/leases.md) describes its use. The rules below name their
+Spin variants, and [What was built](#what-was-built) has the decisions and measurements that followed. One part is only modelled: the recovery by a quorum, with its snapshot.
 
 ## Problem
 
-Every grant is a Raft write. With 3 of 5 control nodes down for 60 s, all 12 sites refused every request from 9.3 s on. A longer TTL
+Every grant is a Raft write. Before witnesses, with 3 of 5 control nodes down for 60 s, all 12 sites refused every request from 9.3 s on. A longer TTL
 only moves the cost: with 75 s, a rollback with one dead router took 77.5 s. A dead router also delays each cutover by up to a TTL,
 because early activation needs every holder. A control node in each site survives lost machines, but not a bad upgrade or full disks on all of them.
 
@@ -15,7 +16,7 @@ A *site lease* from a router's own workers lets the leader stop waiting for a de
 
 | Term | Meaning |
 | --- | --- |
-| Witness | One router of each site, named in the log with its key. Every router runs the witness code; only those who count votes read the set. |
+| Witness | One router of each site, named in the log. Its entry is marked once the router is removed, so a new router of that name does not answer for it. Every router runs the witness code; only those who count votes read the set. |
 | Quorum | A majority of `witnesses`, and also of `previous_witnesses` if there are any, in the state of the node that counts |
 | Barrier | A log entry after which no older state may be extended |
 | Promise | The time until which an extension that has this witness's vote can last |
@@ -30,10 +31,10 @@ no router has an extension for an older state, or ever gets one. Everything belo
 
 | Owner | Field | Meaning |
 | --- | --- | --- |
-| Log, and `DesiredState` | `barrier_index` | The latest barrier |
+| Log, and `DesiredState.fencing` | `barrier_index` | The latest barrier |
 | | `witnesses`, `previous_witnesses` | The second is empty except during a change |
 | | `suspended_sites` | Sites without extensions, which still get grants |
-| | `fence_delay` | Today's `FenceDelay`, which routers do not get yet |
+| | `fence_delay` | The longest TTL at the latest commit |
 | | `extension_limit` | 6 h by default, so that an outage of 4 h is survived |
 | Log only | `sealed_index` | The latest barrier whose seal has ended |
 | | `suspension_index`, for each site | The entry since which the site has been suspended, withdrawn or drained without a gap |
@@ -54,13 +55,15 @@ and the start and end of a recovery. So is any other entry after which `CheckGra
 
 | Message | Request | Reply |
 | --- | --- | --- |
-| `Extend`, router to every witness | Incarnation, round number, length = min(TTL, E), and its state's position. The state itself follows if the witness lacks it. | A vote with the remaining `earlier_promise` and `fence_bound`; or a refusal with the newer state or the recovery |
-| `Seal`, leader to witness | The barrier, with its state | `is_ready`, `barrier_index`, the remaining `earlier_promise`. In a recovery, also `state`. |
-| `Poll`, unready witness to its peers | A random number | Only if ready: that number, `state`, `barrier_index`, the remaining `allowance` |
+| `Extend`, router to every witness | Incarnation, round number, length = min(TTL, E), and its barrier's position | A vote with the remaining `earlier_promise` and `fence_bound`, or a refusal |
+| `Seal`, leader to witness | None: the barrier arrives with the state | `SealReport` in each renewal: `is_ready`, `barrier_index`, the remaining `earlier_promise` |
+| `Poll`, unready witness to its peers | A round number | Only if ready: its barrier and the remaining `allowance` |
 
-Outside a recovery, `Seal` needs no call of its own. A router renews at once after each new state, so the reply can be part of the renewal that also
-acknowledges a release. Its round then starts when the leader appended the entry `SeenIndex`, as the gate's freshness does. A healthy cutover
-gains no round trip, which is reasoned and not measured.
+No message carries a state, which has 6,000 workers at the next size. Each has its sender's log index, and a node that sees a higher one fetches that state once. So a vote needs an equal
+barrier of the same history, and a poll's answer counts only once the poller has its barrier. To the models, that is a delay.
+
+A router renews at once after each new state, so the seal's reply is part of the renewal that also acknowledges a release. Its round starts when the
+leader proposed the entry `SeenIndex`, as the gate's freshness does. Replies whose rounds are all open form one round.
 
 ## Rules
 
@@ -76,6 +79,7 @@ Each rule is followed by the `BROKEN_` variants that fail without it.
    `READY_FROM_DISK`, `RESTART_FORGETS_PROMISE`, `RESTART_WITHOUT_MARGIN`
 4. It becomes ready with the state in the response to a renewal that *this process* sent. A pushed state does not count, and neither does a
    recovering group's response. Each such response sets `allowance` to `extension_limit`, from the request. `READY_FROM_PUSHED_STATE`, `READY_FROM_RECOVERING_GROUP`
+   If that state names it in neither set, it drops the promises of its start. `PREVIOUS_WITNESS_DROPS_PROMISE`
 5. Or it becomes ready by a poll that it *sends* upper(E) or more after its start. Ready peers that are at least half of each set must answer: 2 of 3, or 6 of 12.
    It takes their highest barrier and longest allowance, counted from the request. If an answer has other sets, it polls again with those. Without a set it cannot poll.
    `POLL_BEFORE_WAIT`, `POLL_COUNTS_ITSELF`, `POLL_COUNTS_UNREADY_PEER`, `POLL_KEEPS_ITS_SET`, `POLL_WITHOUT_SET`, `RESTART_RENEWS_ALLOWANCE`, `ALLOWANCE_FROM_RECEIPT`
@@ -135,7 +139,8 @@ That suspension needs no `--withdraw-sites`. The site has no report in the log, 
 4. Without a quorum, `site remove` is the operator's statement that a site is stopped, and stays so until the command ends. Its witness then counts as sealed,
    with a promise of upper(E) from the statement. A drain states nothing. `DRAINED_WITNESS_COUNTS_AS_SEALED`, `STOPPED_WITNESS_HAS_NO_PROMISE`
 
-A false statement breaks promise 2, which today's `site remove` cannot do. The command should ask for confirmation whenever the seal depends on it.
+A false statement breaks promise 2. The leader therefore logs it only if the responsive witnesses are no quorum without that site, and refuses it while a router of the site
+renews, or appears in another's `SealReport.heard_sites`.
 
 `endClientIDFence` also waits only for holders. The first set must therefore wait until `ClientIdsOnAnyKey` is true and that fence has ended.
 No supported router can change it back. This is not modelled.
@@ -150,9 +155,9 @@ No supported router can change it back. This is not modelled.
 | By a quorum | The leader takes the newest state among its own and the replies. Ready witnesses must form a quorum of *that* state, which must name a set. No stopped witness counts. | `RECOVERY_KEEPS_ITS_SET`, `RECOVERY_WITHOUT_SET_SEALS_NOTHING`, `RECOVERY_COUNTS_UNREADY_WITNESS` |
 | By all routers | Each one answers, ready or not, **in one round**, or is drained or removed during the recovery as a statement that it is stopped. The leader then waits upper(E). Today's `SettledNodes` never expires, so it is not enough. | `RECOVERY_REPORTS_NEVER_EXPIRE` |
 
-The first gives the snapshot: that state has every wave that was visible and every revocation that succeeded, unless the fleet had since lost its witnesses by shrinking.
+Only the second is built, with each router's reported promise in place of upper(E), as in the model. The first gives the snapshot: that state has every wave that was visible and every revocation that succeeded, unless the fleet had since lost its witnesses by shrinking.
 The second is for a backup without a set, and for a fleet that has lost power everywhere. It guarantees no snapshot, so it still needs the epoch records.
-The recovered group changes the set only by the rule above. A restored backup of cluster version 5 must seal too, so the binary decides that, and not the cluster version.
+After the second, no earlier state is ever extended, so the recovered group starts from the empty set. A restored backup of cluster version 5 must seal too, so the binary decides that, and not the cluster version.
 
 ### Site leases
 
@@ -172,6 +177,36 @@ The recovered group changes the set only by the rule above. A restored backup of
    Its next grant unblocks it. `FENCE_DELAY_OMITS_BLOCKED_HOLDER`
 
 A dead router then delays a cutover by S and two round trips after its death (calculated). A router that is only cut off from the leader keeps its votes, and is not blocked.
+
+## What was built
+
+| Decision | Why | Rejected |
+| --- | --- | --- |
+| A barrier follows from comparing the state before and after an entry | No new command can restrict a router without one. | A list of operations. It is still used for which commands wait. |
+| A site without a holder is suspended without `--withdraw-sites` | It has no report in the log, so it could never pass the gate, and its lease lapsed before witnesses. The flag would make every dead site stall every rollout. | Stalling: a site that is cut off from the control sites would block a rollback indefinitely. |
+| No suspension while the sites with holders are under half of the fleet, or the leader has no quorum | No wave could commit, and most of the fleet would stop for nothing. | Suspending at once |
+| `Gate.ExtendedSites` is apart from `Gate.Sites` | The planner and the withdrawals need a report of each site that they read. | Counting them as live sites without a report |
+| A silent witness stays if its site has no other router | It may be cut off only from the control group, where it is its own site's seventh vote of twelve. | Dropping it, which is done only if the rest would be no majority |
+| The first set needs most sites | During an upgrade, three early sites would decide every rollout. | Any three |
+| A process that no set names drops the promise of its start | Otherwise every cutover in a new fleet's first 11 s waits, and so does the recovery of a fleet without witnesses. | Naming witnesses only after 11 s |
+| A recovery seals all routers, and clears the set | It waits for every router anyway. A recovered set of mostly lost sites would need `site remove` before the next rollback. | The seal by a quorum, which only adds the snapshot |
+| `node remove` refuses a witness that the quorum needs | Its certificate is revoked, so that set could never be sealed or replaced. | Counting it as a statement, which fails as a drain does |
+| `site remove` of a stopped site succeeds without a quorum | With 7 of 12 sites lost, the first removal cannot give one, and a stopped site has no lease to end. | Failing until the last removal |
+| A restriction without a quorum fails after 3.5 s, and says that it is committed | A client otherwise retries for 30 s, and then blames the control group. | Refusing before the commit, which keeps a revocation from the sites that can have it |
+| Requests queue until the fence if the control group dies in an early activation | A cancellation may have committed. None fails: 40 seeds crash all five nodes within 0.7 s of the commit. | Resuming the old epoch |
+
+Measured in virtual time, with 5 sites, 5 control nodes, round trips of 80-250 ms and default settings, over 40 seeds (`go test ./internal/control/simulation -v -run 'TestWitnessesAdd|TestDeadRouter'`):
+
+| Case | Without | With |
+| --- | --- | --- |
+| Healthy cutover, from the commit until every router serves, mean; without and with witnesses | 1.17 s | 1.20 s |
+| A router dies as the commit is proposed; without and with site leases | The fence, 10 s (calculated) | Median 3.3 s, maximum 5.3 s |
+
+The simulation found no break of promise 2 in the protocol as modelled. It found one stall that no model covers. During an outage, a site moves its workers off a version
+that has no cohort left. The returning leader still had them assigned to it, took them for reloading, and started no further reload. It now follows such a worker's report.
+
+Clearing the set in a recovery opened another gap, which reasoning found. A recovered state has no barrier, so a witness that restarted after the recovery would have voted for
+the lost log's states. Its barrier is now at least the lineage's recovery index.
 
 ## Options that failed
 

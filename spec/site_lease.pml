@@ -1,6 +1,6 @@
 /*
  * The site lease, with which a site's workers block a dead router's grants before they expire
- * (journal/witness-leases.md; not built yet).
+ * (journal/witness-leases.md).
  *
  * The invariant is that of an ordinary expiry: a router that can use a grant is a live holder.
  * witness_cutover.pml checks the cutover with a blocked holder.

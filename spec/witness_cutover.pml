@@ -1,5 +1,5 @@
 /*
- * Waves and early activation with extensions (journal/witness-leases.md; not built yet).
+ * Waves and early activation with extensions (journal/witness-leases.md).
  * cutover.pml has today's rules, whose abstractions of time and of the log apply here too.
  *
  * One witness that never restarts stands for the quorum, which witness_seal.pml and witness_sets.pml

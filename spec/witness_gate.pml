@@ -1,6 +1,6 @@
 /*
  * The commit gate, site withdrawal, drains and revocations with extensions
- * (journal/witness-leases.md; not built yet).
+ * (journal/witness-leases.md).
  *
  * One witness that never restarts stands for the quorum, which witness_seal.pml and witness_sets.pml
  * justify. One router stands for a site. It restarts on any earlier state.

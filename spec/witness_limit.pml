@@ -1,5 +1,5 @@
 /*
- * The limit on extensions (journal/witness-leases.md; not built yet).
+ * The limit on extensions (journal/witness-leases.md).
  *
  * No router has an extension later than LIMIT + DURATION after the control group's last response
  * to any witness, however often the witnesses restart and catch up from each other.

@@ -1,5 +1,5 @@
 /*
- * Extensions, seals and restarts of witnesses (journal/witness-leases.md; not built yet).
+ * Extensions, seals and restarts of witnesses (journal/witness-leases.md).
  *
  * The log has one barrier. A router never learns of it, and keeps asking for extensions.
  * A collector, which is the leader or a router that finishes a wave, seals the barrier.

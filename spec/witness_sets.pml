@@ -1,6 +1,6 @@
 /*
  * Changes of the witness set, the upgrade from cluster version 5, and overrides
- * (journal/witness-leases.md; not built yet).
+ * (journal/witness-leases.md).
  *
  * The log begins without witnesses. It names OLD_SET, then both sets, then NEW_SET, and has
  * one other barrier, such as a wave or a revocation, at any position. Every entry is a barrier.
@@ -64,6 +64,8 @@ byte ready_nodes = NODES;
 byte recovering_nodes;
 
 byte extension_index, extension_voters;
+/* The voters that have restarted, and then dropped the promise that a new process assumes. */
+byte released_voters;
 
 mtype = { RUNNING, RECOVERING, RECOVERED };
 mtype group = RUNNING;
@@ -105,7 +107,7 @@ active proctype Leader() {
 		last_index++;
 		printf("the log has stage %d at %d\n", STAGE(last_index), last_index)
 	}
-	:: d_step { extension_voters != 0 -> printf("the extension and its promises end\n"); extension_index = 0; extension_voters = 0 }
+	:: d_step { extension_voters != 0 -> printf("the extension and its promises end\n"); extension_index = 0; extension_voters = 0; released_voters = 0 }
 #ifdef OVERRIDE
 	:: atomic {
 		group == RUNNING ->
@@ -144,15 +146,15 @@ active proctype Leader() {
 #define STOPPED_NODES (NODES & ~ready_nodes)
 #endif
 #ifdef BROKEN_STOPPED_WITNESS_HAS_NO_PROMISE
-#define PROMISING_NODES (extension_voters & ready_nodes)
+#define PROMISING_NODES (extension_voters & ~released_voters & ready_nodes)
 #else
-#define PROMISING_NODES extension_voters
+#define PROMISING_NODES (extension_voters & ~released_voters)
 #endif
 
 #ifdef BROKEN_RECOVERY_IGNORES_PROMISES
 #define HAS_NO_PROMISE(nodes) true
 #else
-#define HAS_NO_PROMISE(nodes) (((nodes) & extension_voters) == 0)
+#define HAS_NO_PROMISE(nodes) (((nodes) & extension_voters & ~released_voters) == 0)
 #endif
 #ifdef BROKEN_RECOVERY_COUNTS_UNREADY_WITNESS
 #define SEALED_BY_RECOVERY (recovering_nodes | NODES & ~ready_nodes)
@@ -277,6 +279,12 @@ active proctype Round() {
 /* Invariant, Leader and Round have the lower process IDs. */
 #define SELF (_pid - 3)
 #define IS_READY (ready_nodes & BIT(SELF))
+/* A restarted node assumes no promise if the state in the response to its own renewal names it in neither set. */
+#ifdef BROKEN_PREVIOUS_WITNESS_DROPS_PROMISE
+#define NAMED_NODES (STAGE(last_index) >= JOINT -> NEW_SET : OLD_SET)
+#else
+#define NAMED_NODES ((HAS_OLD_SET(last_index) -> OLD_SET : 0) | (HAS_NEW_SET(last_index) -> NEW_SET : 0))
+#endif
 
 active [NODE_COUNT] proctype Node() {
 	do
@@ -296,6 +304,7 @@ active [NODE_COUNT] proctype Node() {
 		!IS_READY && IS_FIRST_GROUP_RUNNING ->
 		printf("node %d gets the state from the first group\n", SELF);
 		ready_nodes = ready_nodes | BIT(SELF);
+		released_voters = released_voters | extension_voters & BIT(SELF) & ~NAMED_NODES;
 		indexes[SELF] = last_index
 	}
 	:: d_step {

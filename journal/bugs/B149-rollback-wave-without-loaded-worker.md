@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** the simulation of 809d009
-- **Tests:** `TestOutdatedSumOfAnotherRouterMakesNoWorkerReady` in `internal/control/leader`; `TestRollbackJustAfterAnElectionWaitsForALoadedWorker` in `internal/control/simulation`
+- **Tests:** `TestOutdatedSumOfAnotherRouterMakesNoWorkerReady` in `internal/control/leader`
 - **Changelog:** A rollout or rollback that is aborted and started again no longer moves clients to a worker that is still loading.
 - **Upgrade step:** none
 - **Cost:** none

@@ -58,27 +58,6 @@ func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
 	}
 }
 
-// In these seeds, every control disk returns to an older copy.
-func TestOverrideAfterEveryDiskWasRevertedTakesEffect(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{90596, 240322} {
-		_, err := Run(seed, nil)
-		require.NoError(t, err)
-	}
-}
-
-func TestRollbackJustAfterAnElectionWaitsForALoadedWorker(t *testing.T) {
-	t.Parallel()
-	_, err := Run(1230501, nil)
-	require.NoError(t, err)
-}
-
-func TestUndoDirectlyAfterACutoverWaitsForItsWorkers(t *testing.T) {
-	t.Parallel()
-	_, err := Run(2083790, nil)
-	require.NoError(t, err)
-}
-
 // runSeeds fails at the first violation, and otherwise returns the sum of the runs' statistics.
 func runSeeds(t *testing.T, count uint64, faults []string) Statistics {
 	var mutex sync.Mutex

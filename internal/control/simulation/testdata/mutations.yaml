@@ -564,6 +564,71 @@
     - file: control/leader/recoveryseal.go
       old: "case l.state.IsRouterStopped(router):"
       new: "case l.state.IsSettled(router):"
+- name: witness-votes-before-ready
+  rule: A restarted witness votes only once it has caught up.
+  faults: [shared witness]
+  edits:
+    - file: lease/witness/witness.go
+      old: "return &Witness{name: name, startedAt: now.Boot}"
+      new: "return &Witness{name: name, startedAt: now.Boot, isReady: true, allowance: clock.Deadline{Start: now, Duration: 15 * time.Second}}"
+- name: poll-counts-itself
+  rule: A restarted witness needs answers from half of the set, without itself.
+  faults: [shared witness]
+  edits:
+    - file: lease/witness/quorum.go
+      old: "2*answerCount < len(set)"
+      new: "2*(answerCount+1) < len(set)"
+
+# Site leases.
+- name: block-ignores-promise
+  rule: A worker blocks a router only after its vote has expired.
+  faults: [silent router]
+  edits:
+    - file: lease/sitelease/voter.go
+      old: "now.Boot < record.promise || "
+      new: ""
+- name: vote-for-blocked-grant
+  rule: A worker votes for no grant that it has blocked.
+  faults: [silent router]
+  edits:
+    - file: lease/sitelease/voter.go
+      old: "request.GetGrantIndex() <= record.blockedIndex || "
+      new: ""
+- name: grant-needs-no-site-lease
+  rule: A router uses its grants only under a site lease.
+  faults: [silent router]
+  edits:
+    - file: lease/lease.go
+      old: "!l.needsSiteLease || !l.siteLease.HasPassed(now)"
+      new: "true"
+- name: block-by-minority
+  rule: A block needs a majority of the holder's voters.
+  unit_test: {package: control/leader, name: TestBlockNeedsMajorityOfEveryUnexpiredGrantsVoters}
+  edits:
+    - file: control/leader/siteleases.go
+      old: "2*len(agreed) > len(holder.GetVoters())"
+      new: "len(agreed) > 0"
+- name: block-ignores-earlier-voters
+  rule: A block waits until every grant with other voters has expired.
+  unit_test: {package: control/leader, name: TestBlockNeedsMajorityOfEveryUnexpiredGrantsVoters}
+  edits:
+    - file: control/leader/siteleases.go
+      old: " && now >= l.earlierVoterExpiry[getHolderKey(holder)]"
+      new: ""
+- name: block-names-no-grant
+  rule: A block fails after a later grant.
+  unit_test: {package: control/state, name: TestBlockedHolderCountsOnlyTowardFenceDelay}
+  edits:
+    - file: control/state/siteleases.go
+      old: " || holder.GetGrantIndex() != block.GetGrantIndex()"
+      new: ""
+- name: fence-delay-omits-blocked-holder
+  rule: A blocked holder's grants count toward the fence.
+  unit_test: {package: control/state, name: TestBlockedHolderCountsOnlyTowardFenceDelay}
+  edits:
+    - file: control/state/leases.go
+      old: "if !holder.GetRenewal().GetRelinquished() {"
+      new: "if IsLive(holder) {"
 
 # Waves and capacity.
 - name: wave-keeps-fence
