@@ -531,7 +531,7 @@
       new: "if true {"
 - name: vote-omits-promise
   rule: A router that finishes a wave waits for its quorum's earlier promises.
-  unit_test: {package: lease, name: TestWitnessesFinishAWaveWithoutARefusalOrAnOlderEpoch}
+  unit_test: {package: lease/witness, name: TestWaveIsNotVisibleBeforeEarlierPromisesEnd}
   edits:
     - file: lease/witness/witness.go
       old: "Vote{EarlierPromise: w.getEarlierPromise(now), "
