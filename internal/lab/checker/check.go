@@ -25,7 +25,7 @@ type Facts struct {
 	// FinalEpochs is the control group's epoch history at the end of the run.
 	FinalEpochs map[core.Epoch]core.VersionName `yaml:"final_epochs"`
 	LeaseTTL    time.Duration                   `yaml:"lease_ttl"`
-	// Isolations lists when sites were cut off from every control majority.
+	// Isolations lists when sites were cut off from every majority of the control nodes and of the witnesses.
 	Isolations []SiteInterval `yaml:"isolations"`
 	// Outages lists when a router of a site was paused or had crashed silently,
 	// and so could return no error.

@@ -33,16 +33,39 @@ func listOutages(faults []*faultRecord) []checker.SiteInterval {
 	return outages
 }
 
-// listIsolations returns when the injected faults left a site without a path to
-// any majority of the control nodes. It does not consult the system under test.
-func listIsolations(faults []*faultRecord, sites []core.SiteName, controls []clusterfile.Node) []checker.SiteInterval {
+// minWitnessCount is the number of sites with routers from which a fleet has witnesses.
+const minWitnessCount = 3
+
+// leaseSources is the nodes from which a site can get a lease.
+type leaseSources struct {
+	controls, routers []clusterfile.Node
+	extensionLimit    time.Duration
+}
+
+// listIsolations returns when the injected faults left a site without a path to any majority of the control nodes,
+// and without a majority of witnesses that may still extend its leases. It does not consult the system under test.
+func listIsolations(faults []*faultRecord, sites []core.SiteName, sources leaseSources) []checker.SiteInterval {
 	var isolations []checker.SiteInterval
 	openIndexes := make(map[core.SiteName]int)
-	for _, instant := range listFaultChanges(faults) {
+	// extensionsEnd is zero while some site reaches a control majority.
+	var extensionsEnd time.Time
+	instants := listFaultChanges(faults)
+	for _, record := range faults {
+		instants = append(instants, record.from.Add(sources.extensionLimit))
+	}
+	slices.SortFunc(instants, time.Time.Compare)
+	for _, instant := range instants {
 		active := selectActiveFaults(faults, instant)
+		reachesControl := func(site core.SiteName) bool { return active.reachesControlMajority(site, sources.controls) }
+		if slices.ContainsFunc(sites, reachesControl) {
+			extensionsEnd = time.Time{}
+		} else if extensionsEnd.IsZero() {
+			extensionsEnd = instant.Add(sources.extensionLimit)
+		}
+		mayExtend := sources.extensionLimit > 0 && (extensionsEnd.IsZero() || instant.Before(extensionsEnd))
 		for _, site := range sites {
 			index, wasIsolated := openIndexes[site]
-			switch isIsolated := !active.reachesMajority(site, controls); {
+			switch isIsolated := !reachesControl(site) && (!mayExtend || !active.reachesWitnessMajority(site, sources.routers)); {
 			case isIsolated && !wasIsolated:
 				openIndexes[site] = len(isolations)
 				isolations = append(isolations, checker.SiteInterval{Site: site, From: instant})
@@ -77,8 +100,8 @@ func selectActiveFaults(faults []*faultRecord, instant time.Time) (active faultS
 	return active
 }
 
-// reachesMajority follows paths through any number of control nodes.
-func (s faultSet) reachesMajority(site core.SiteName, controls []clusterfile.Node) bool {
+// reachesControlMajority follows paths through any number of control nodes.
+func (s faultSet) reachesControlMajority(site core.SiteName, controls []clusterfile.Node) bool {
 	unreached, reachedCount := filterNodes(controls, s.isResponsive), 0
 	for frontier := []core.SiteName{site}; len(frontier) > 0; frontier = frontier[1:] {
 		unreached = slices.DeleteFunc(unreached, func(control clusterfile.Node) bool {
@@ -91,6 +114,18 @@ func (s faultSet) reachesMajority(site core.SiteName, controls []clusterfile.Nod
 		})
 	}
 	return 2*reachedCount > len(controls)
+}
+
+// reachesWitnessMajority counts only direct links. Any responsive router may be its site's witness.
+func (s faultSet) reachesWitnessMajority(site core.SiteName, routers []clusterfile.Node) bool {
+	witnessSites, reachedSites := map[core.SiteName]bool{}, map[core.SiteName]bool{}
+	for _, router := range routers {
+		witnessSites[router.Site] = true
+		if s.isResponsive(router) && s.areConnected(site, router.Site) {
+			reachedSites[router.Site] = true
+		}
+	}
+	return len(witnessSites) >= minWitnessCount && 2*len(reachedSites) > len(witnessSites)
 }
 
 func (s faultSet) isResponsive(node clusterfile.Node) bool {

@@ -140,7 +140,7 @@ func (r *run) collectFacts(ctx context.Context) (facts checker.Facts, err error)
 	}
 	facts.LeaseTTL = config.Control.LeaseTTL
 	if !slices.ContainsFunc(r.scenario.Timeline, mayChangeMembership) {
-		facts.Isolations = listIsolations(r.faults, r.scenario.Topology.SiteNames(), controls)
+		facts.Isolations = listIsolations(r.faults, r.scenario.Topology.SiteNames(), leaseSources{controls, file.NodesWithRole(core.RoleRouter), config.Control.ExtensionLimit})
 	}
 	for _, tracker := range r.trackers {
 		for _, commit := range tracker.commits {
