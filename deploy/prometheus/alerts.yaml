@@ -7,7 +7,25 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: The control group has no leader, so every lease lapses.
+          summary: The control group has no leader. Rollouts, rollbacks, revocations and all other changes are frozen.
+      - alert: GulmoraLeasesExtended
+        expr: min(gulmora_router_extension_remaining_seconds and gulmora_router_lease_extended == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Routers serve without the control group. Their extensions end in {{ $value | humanizeDuration }}.
+      - alert: GulmoraExtensionsEnding
+        expr: min(gulmora_router_extension_remaining_seconds and gulmora_router_lease_extended == 1) < 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Routers without the control group refuse every request in {{ $value | humanizeDuration }}.
+      - alert: GulmoraWitnessMajorityAtRisk
+        expr: 2 * (sum(gulmora_router_witness_voting) - 1) <= max(gulmora_router_witnesses) and sum(gulmora_router_witness_voting) < max(gulmora_router_witnesses)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The witnesses have no majority, or lose it with one more router. Restart no router.
       - alert: GulmoraControlNodeNotVoting
         expr: gulmora_control_raft_is_voting == 0
         for: 5m

@@ -6,6 +6,10 @@ tests:
     interval: 1m
     input_series:
       - {series: 'gulmora_control_raft_is_leader{instance="a"}', values: 1x10 0x10}
+      - {series: gulmora_router_lease_extended, values: 0x10 1x10}
+      - {series: gulmora_router_extension_remaining_seconds, values: 0x10 3900-60x10}
+      - {series: gulmora_router_witnesses, values: 3x21}
+      - {series: gulmora_router_witness_voting, values: 3x10 2x10}
       - {series: 'gulmora_control_raft_is_voting{instance="a"}', values: 1x10 0x10}
       - {series: 'gulmora_control_site_live{site="lost"}', values: 1x10 0x10}
       - {series: 'gulmora_control_site_drained{site="lost"}', values: 0x21}
@@ -42,6 +46,9 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="GulmoraNoLeader"}', value: 1}
+          - {labels: '{alertname="GulmoraLeasesExtended"}', value: 1}
+          - {labels: '{alertname="GulmoraExtensionsEnding"}', value: 1}
+          - {labels: '{alertname="GulmoraWitnessMajorityAtRisk"}', value: 1}
           - {labels: '{alertname="GulmoraControlNodeNotVoting",instance="a"}', value: 1}
           - {labels: '{alertname="GulmoraSiteLost",site="lost"}', value: 1}
           - {labels: '{alertname="GulmoraSiteCapacityLow",site="degraded"}', value: 1}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/dashboard"
 	"github.com/gulmora/gulmora/internal/health/overview"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -30,12 +29,12 @@ The command reads the fleet with the operator credential, and serves the page on
 loopback at a secret URL until it is interrupted.`,
 		Example: "  gulmora dashboard\n  gulmora dashboard --port 8080 --no-browser",
 		Args:    cobra.NoArgs,
-		RunE: withControlDialer(func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, _ []string) error {
+		RunE: withOverviewReader(func(command *cobra.Command, reader *overview.Reader) error {
 			listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port))))
 			if err != nil {
 				return err
 			}
-			handler, path := dashboard.NewHandler(overview.NewReader(dialer, controls))
+			handler, path := dashboard.NewHandler(reader)
 			url := "http://" + listener.Addr().String() + path
 			if err := printMessage(command, map[string]string{"url": url}, "The dashboard is at %s", url); err != nil {
 				return err

@@ -12,8 +12,10 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/health/overview"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 // completionTimeout bounds the status query behind shell completion.
@@ -21,6 +23,18 @@ const completionTimeout = 2 * time.Second
 
 // withControlDialer adapts a command that connects to the cluster file's control nodes.
 func withControlDialer(run func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, arguments []string) error) func(*cobra.Command, []string) error {
+	return withClusterDialer(func(command *cobra.Command, dialer *transport.Dialer, cluster *clusterfile.File, arguments []string) error {
+		return run(command, dialer, cluster.MembersWithRole(core.RoleControl), arguments)
+	})
+}
+
+func withOverviewReader(run func(*cobra.Command, *overview.Reader) error) func(*cobra.Command, []string) error {
+	return withClusterDialer(func(command *cobra.Command, dialer *transport.Dialer, cluster *clusterfile.File, _ []string) error {
+		return run(command, overview.NewReader(dialer, cluster.MembersWithRole(core.RoleControl), cluster.MembersWithRole(core.RoleRouter)))
+	})
+}
+
+func withClusterDialer(run func(*cobra.Command, *transport.Dialer, *clusterfile.File, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		cluster, err := cliutil.LoadCluster(command)
 		if err != nil {
@@ -39,7 +53,7 @@ func withControlDialer(run func(command *cobra.Command, dialer *transport.Dialer
 		}
 		defer dialer.Close()
 		cluster.ResolveAddresses(command.Context())
-		return run(command, dialer, cluster.MembersWithRole(core.RoleControl), arguments)
+		return run(command, dialer, cluster, arguments)
 	}
 }
 

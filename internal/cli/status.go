@@ -12,11 +12,9 @@ import (
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
 	"github.com/gulmora/gulmora/internal/controlapi"
-	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/health"
 	"github.com/gulmora/gulmora/internal/health/overview"
-	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
 const (
@@ -32,13 +30,14 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show health problems, the epoch, the latest rollout and every site.
 
 Rates and latencies cover about the last 10 s. The exit status is 0 whenever the
-leader answers, and 1 after the diagnosis of a missing leader.`,
+leader answers, and 1 after the diagnosis of a missing leader. That asks the routers
+which sites serve, and when their extended leases end.`,
 		Example: "  gulmora status\n  gulmora status --json",
 		Args:    cobra.NoArgs,
-		RunE: withControlDialer(func(command *cobra.Command, dialer *transport.Dialer, controls []core.Member, _ []string) error {
-			status, err := overview.NewReader(dialer, controls).GetOverview(command.Context())
+		RunE: withOverviewReader(func(command *cobra.Command, reader *overview.Reader) error {
+			status, err := reader.GetOverview(command.Context())
 			if diagnosis, isDiagnosed := errors.AsType[overview.NoLeaderError](err); isDiagnosed {
-				return errors.Join(err, printMissingLeader(command, diagnosis.Problem))
+				return errors.Join(err, printMissingLeader(command, diagnosis))
 			}
 			if err != nil {
 				return err
@@ -49,16 +48,27 @@ leader answers, and 1 after the diagnosis of a missing leader.`,
 	}
 }
 
-func printMissingLeader(command *cobra.Command, problem *controlv1.Problem) error {
-	diagnosis := &controlv1.Health{Problems: []*controlv1.Problem{problem}}
+func printMissingLeader(command *cobra.Command, missing overview.NoLeaderError) error {
+	diagnosis := &controlv1.Health{Problems: []*controlv1.Problem{missing.Problem}}
 	fields := controlapi.ToJSONValue(&controlv1.Status{}).(map[string]any)
 	for name := range fields {
 		fields[name] = nil
 	}
-	fields["health"] = controlapi.ToJSONValue(diagnosis)
+	fields["health"], fields["outage"] = controlapi.ToJSONValue(diagnosis), nil
+	if missing.Outage != nil {
+		fields["outage"] = controlapi.ToJSONValue(missing.Outage)
+	}
 	return cliutil.PrintResult(command, fields, func(output io.Writer) error {
 		printHealth(output, diagnosis)
-		return nil
+		if missing.Outage == nil {
+			return nil
+		}
+		var rows [][]string
+		for _, site := range missing.Outage.Sites {
+			rows = append(rows, []string{site.Name, fmt.Sprintf("%d/%d", site.AnsweringRouterCount, site.RouterCount), fmt.Sprint(site.LeaseCount)})
+		}
+		fmt.Fprintln(output)
+		return cliutil.PrintTable(output, []string{"SITE", "ROUTERS", "LEASES"}, rows)
 	})
 }
 

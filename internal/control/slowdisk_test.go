@@ -53,7 +53,7 @@ func TestControlNodeWithAHungDiskIsNotReadyAndKnowsNoLeader(t *testing.T) {
 		require.ErrorContains(t, c.nodes["control-0"].CheckReadiness(), "raft.db")
 		require.Zero(t, readMetric(t, c.nodes["control-0"], "gulmora_control_raft_has_leader"))
 		start := time.Now()
-		_, err := overview.NewReader(c.operator.Dialer(), c.controls).GetOverview(t.Context())
+		_, err := overview.NewReader(c.operator.Dialer(), c.controls, nil).GetOverview(t.Context())
 		diagnosis, _ := errors.AsType[overview.NoLeaderError](err)
 		require.Contains(t, diagnosis.Problem.GetMessage(), "raft.db")
 		require.Less(t, time.Since(start), 5*time.Second)

@@ -302,9 +302,9 @@ func TestSealReportHasThePromiseFromBeforeTheBarrier(t *testing.T) {
 	require.Greater(t, sampleReport().GetEarlierPromise().AsDuration(), witness.MaxExtension)
 }
 
-func (f *fleet) getAssignment(site string) string {
-	state := f.getRouter(site + "-b").GetSiteState(f.readClock())
-	return controlapi.GetResidentVersion(state, site+"-worker").GetName()
+func (f *fleet) getAssignment() string {
+	state := f.getRouter("s0-b").GetSiteState(f.readClock())
+	return controlapi.GetResidentVersion(state, "s0-worker").GetName()
 }
 
 func TestSiteMovesItsWorkersOnceTheirVersionHasNoCohort(t *testing.T) {
@@ -313,17 +313,17 @@ func TestSiteMovesItsWorkersOnceTheirVersionHasNoCohort(t *testing.T) {
 	f.commitWave(scheduled, "s1-a", "s2-a")
 	f.runFor(8 * time.Second)
 	require.Equal(t, "epoch 1", f.describeAdmission("s0-b"))
-	require.Equal(t, "v1", f.getAssignment("s0"))
+	require.Equal(t, "v1", f.getAssignment())
 	f.runFor(3 * time.Second)
-	require.Equal(t, "v2", f.getAssignment("s0"))
+	require.Equal(t, "v2", f.getAssignment())
 
 	f.hasControl = true
 	f.state.LogIndex, f.state.Phase, f.state.Assignments = 30, active, map[string]string{"s0-worker": "v1"}
 	f.runFor(2 * time.Second)
-	require.Equal(t, "v2", f.getAssignment("s0"), "an assignment from before the outage")
+	require.Equal(t, "v2", f.getAssignment(), "an assignment from before the outage")
 	f.state.LogIndex, f.state.Target = 31, f.state.GetPrevious()
 	f.runFor(2 * time.Second)
-	require.Equal(t, "v1", f.getAssignment("s0"), "a rollback")
+	require.Equal(t, "v1", f.getAssignment(), "a rollback")
 }
 
 func TestPreloadedWorkersServeTheCurrentVersionOnlyDuringAnOutage(t *testing.T) {

@@ -1,12 +1,11 @@
-# B136: A reboot of one control node while another is down needs an operator
+# B136: A reboot of one control node while another is down stops every site
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the design of the start-up poll (journal/control-recovery.md)
-- **Tests:** `TestRunningMajorityElectsALeaderAfterAReboot` in `internal/control/consensus` (expected to fail)
-- **Changelog:** none
+- **Tests:** `TestSitesServeAndStatusShowsTheOutageWithoutAControlMajority` in `test/faults`, `TestRebootedNodeElectsNoLeaderWhileAnotherIsDown` in `internal/control/consensus`
+- **Changelog:** Sites keep serving without a control majority.
 - **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** If one of three control nodes is down and a second reboots, the group has no leader until the first returns or an operator runs `quorum override`.
+- **Cost:** Changes stay frozen until the third node returns or an operator runs `quorum override`. A fleet of under three sites has no witnesses, and still stops.
 
 ## Symptom
 
@@ -18,7 +17,9 @@ The third node cannot tell a reboot from a restored snapshot, which may have for
 
 ## Fix
 
-None is possible while a restored disk must not lose a confirmed change. Call the nodes X, Y and Z, and require both of these:
+[Witnesses](../witness-leases.md) keep every site serving for six hours without a leader. The election itself is unchanged.
+
+No other rule for it is possible while a restored disk must not lose a confirmed change. Call the nodes X, Y and Z, and require both of these:
 
 1. With Y down, X and Z elect a leader after X's machine has restarted. That is this bug.
 2. With Z cut off, the running X and Y confirm changes, also if Y had been silent until then. That is the availability of a majority.
@@ -39,8 +40,8 @@ So each rule only moves the outage:
 A narrower form of the last rule was built: after 6 s, X trusts its disk if a running voter answers and reports no newer log. It makes this bug's test pass, but
 `TestRestoredDiskCannotElectStaleLeader` then elects a leader without a confirmed entry, and seed 8 of the simulation violates log agreement. A voter that was cut off has no newer log either. It was not kept.
 
-The present rule keeps 2, and turns 1 into a visible outage. Five control nodes tolerate one dead node and one reboot. journal/control-recovery.md has the model's results.
+The present rule keeps 2, and turns 1 into a visible freeze. Five control nodes tolerate one dead node and one reboot. journal/control-recovery.md has the model's results.
 
 ## Verification
 
-The test shows that no leader exists after a minute.
+One test shows that no leader exists after a minute. The other shows on real processes that every site still serves, and that `status` says so.

@@ -9,13 +9,14 @@ import (
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 )
 
-func TestRunningMajorityElectsALeaderAfterAReboot(t *testing.T) {
+// Node b cannot tell its reboot from a restored disk, which may lack a change that it has confirmed.
+func TestRebootedNodeElectsNoLeaderWhileAnotherIsDown(t *testing.T) {
 	cluster := startTestCluster(t, "a", "b", "c")
 	cluster.commitValue("x")
 	cluster.killNodes("c")
 	cluster.startNodes("b")
 	cluster.runFor(time.Minute)
-	expectedfailure.Run(t, "B136", func(t require.TestingT) { require.NotNil(t, cluster.findLeader()) })
+	require.Nil(t, cluster.findLeader())
 }
 
 func TestOverrideBehindAPartitionLeavesOneLeader(t *testing.T) {

@@ -773,6 +773,181 @@ func (x *LeaseStatus) GetIsVoting() bool {
 	return false
 }
 
+// Outage is the routers' view of a fleet whose leader does not answer.
+type Outage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest epoch that a router knows, and its version.
+	Epoch   uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The version of a rollout that waits for the control group.
+	FrozenVersion string `protobuf:"bytes,3,opt,name=frozen_version,json=frozenVersion,proto3" json:"frozen_version,omitempty"`
+	// The shortest time since the control group answered a router.
+	ControlSilenceSeconds float64 `protobuf:"fixed64,4,opt,name=control_silence_seconds,json=controlSilenceSeconds,proto3" json:"control_silence_seconds,omitempty"`
+	// The time until the first site loses its extensions. Absent if no lease is extended.
+	ExtensionRemainingSeconds *float64 `protobuf:"fixed64,5,opt,name=extension_remaining_seconds,json=extensionRemainingSeconds,proto3,oneof" json:"extension_remaining_seconds,omitempty"`
+	WitnessCount              int64    `protobuf:"varint,6,opt,name=witness_count,json=witnessCount,proto3" json:"witness_count,omitempty"`
+	VotingWitnessCount        int64    `protobuf:"varint,7,opt,name=voting_witness_count,json=votingWitnessCount,proto3" json:"voting_witness_count,omitempty"`
+	// Sorted by name.
+	Sites         []*OutageSite `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outage) Reset() {
+	*x = Outage{}
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outage) ProtoMessage() {}
+
+func (x *Outage) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
+func (*Outage) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_witness_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Outage) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Outage) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Outage) GetFrozenVersion() string {
+	if x != nil {
+		return x.FrozenVersion
+	}
+	return ""
+}
+
+func (x *Outage) GetControlSilenceSeconds() float64 {
+	if x != nil {
+		return x.ControlSilenceSeconds
+	}
+	return 0
+}
+
+func (x *Outage) GetExtensionRemainingSeconds() float64 {
+	if x != nil && x.ExtensionRemainingSeconds != nil {
+		return *x.ExtensionRemainingSeconds
+	}
+	return 0
+}
+
+func (x *Outage) GetWitnessCount() int64 {
+	if x != nil {
+		return x.WitnessCount
+	}
+	return 0
+}
+
+func (x *Outage) GetVotingWitnessCount() int64 {
+	if x != nil {
+		return x.VotingWitnessCount
+	}
+	return 0
+}
+
+func (x *Outage) GetSites() []*OutageSite {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+type OutageSite struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Name                 string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RouterCount          int64                  `protobuf:"varint,2,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
+	AnsweringRouterCount int64                  `protobuf:"varint,3,opt,name=answering_router_count,json=answeringRouterCount,proto3" json:"answering_router_count,omitempty"`
+	// The routers that hold a lease.
+	LeaseCount    int64 `protobuf:"varint,4,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutageSite) Reset() {
+	*x = OutageSite{}
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutageSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutageSite) ProtoMessage() {}
+
+func (x *OutageSite) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_witness_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutageSite.ProtoReflect.Descriptor instead.
+func (*OutageSite) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_witness_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OutageSite) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OutageSite) GetRouterCount() int64 {
+	if x != nil {
+		return x.RouterCount
+	}
+	return 0
+}
+
+func (x *OutageSite) GetAnsweringRouterCount() int64 {
+	if x != nil {
+		return x.AnsweringRouterCount
+	}
+	return 0
+}
+
+func (x *OutageSite) GetLeaseCount() int64 {
+	if x != nil {
+		return x.LeaseCount
+	}
+	return 0
+}
+
 var File_gulmora_control_v1_witness_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
@@ -828,7 +1003,24 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"isExtended\x12J\n" +
 	"\x13extension_remaining\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x12extensionRemaining\x12B\n" +
 	"\x0fcontrol_silence\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0econtrolSilence\x12\x1b\n" +
-	"\tis_voting\x18\x06 \x01(\bR\bisVoting2\xd9\x01\n" +
+	"\tis_voting\x18\x06 \x01(\bR\bisVoting\"\x89\x03\n" +
+	"\x06Outage\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12%\n" +
+	"\x0efrozen_version\x18\x03 \x01(\tR\rfrozenVersion\x126\n" +
+	"\x17control_silence_seconds\x18\x04 \x01(\x01R\x15controlSilenceSeconds\x12C\n" +
+	"\x1bextension_remaining_seconds\x18\x05 \x01(\x01H\x00R\x19extensionRemainingSeconds\x88\x01\x01\x12#\n" +
+	"\rwitness_count\x18\x06 \x01(\x03R\fwitnessCount\x120\n" +
+	"\x14voting_witness_count\x18\a \x01(\x03R\x12votingWitnessCount\x124\n" +
+	"\x05sites\x18\b \x03(\v2\x1e.gulmora.control.v1.OutageSiteR\x05sitesB\x1e\n" +
+	"\x1c_extension_remaining_seconds\"\x9a\x01\n" +
+	"\n" +
+	"OutageSite\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\frouter_count\x18\x02 \x01(\x03R\vrouterCount\x124\n" +
+	"\x16answering_router_count\x18\x03 \x01(\x03R\x14answeringRouterCount\x12\x1f\n" +
+	"\vlease_count\x18\x04 \x01(\x03R\n" +
+	"leaseCount2\xd9\x01\n" +
 	"\x0eWitnessService\x12^\n" +
 	"\vCallWitness\x12&.gulmora.control.v1.CallWitnessRequest\x1a'.gulmora.control.v1.CallWitnessResponse\x12g\n" +
 	"\x0eGetLeaseStatus\x12).gulmora.control.v1.GetLeaseStatusRequest\x1a*.gulmora.control.v1.GetLeaseStatusResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
@@ -845,7 +1037,7 @@ func file_gulmora_control_v1_witness_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_witness_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_witness_service_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_gulmora_control_v1_witness_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_gulmora_control_v1_witness_service_proto_goTypes = []any{
 	(*CallWitnessRequest)(nil),     // 0: gulmora.control.v1.CallWitnessRequest
 	(*CallWitnessResponse)(nil),    // 1: gulmora.control.v1.CallWitnessResponse
@@ -858,9 +1050,11 @@ var file_gulmora_control_v1_witness_service_proto_goTypes = []any{
 	(*GetLeaseStatusRequest)(nil),  // 8: gulmora.control.v1.GetLeaseStatusRequest
 	(*GetLeaseStatusResponse)(nil), // 9: gulmora.control.v1.GetLeaseStatusResponse
 	(*LeaseStatus)(nil),            // 10: gulmora.control.v1.LeaseStatus
-	(*HistoryPosition)(nil),        // 11: gulmora.control.v1.HistoryPosition
-	(*durationpb.Duration)(nil),    // 12: google.protobuf.Duration
-	(*DesiredState)(nil),           // 13: gulmora.control.v1.DesiredState
+	(*Outage)(nil),                 // 11: gulmora.control.v1.Outage
+	(*OutageSite)(nil),             // 12: gulmora.control.v1.OutageSite
+	(*HistoryPosition)(nil),        // 13: gulmora.control.v1.HistoryPosition
+	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
+	(*DesiredState)(nil),           // 15: gulmora.control.v1.DesiredState
 }
 var file_gulmora_control_v1_witness_service_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.CallWitnessRequest.extend:type_name -> gulmora.control.v1.ExtendRequest
@@ -869,28 +1063,29 @@ var file_gulmora_control_v1_witness_service_proto_depIdxs = []int32{
 	3,  // 3: gulmora.control.v1.CallWitnessResponse.vote:type_name -> gulmora.control.v1.Vote
 	5,  // 4: gulmora.control.v1.CallWitnessResponse.poll_answer:type_name -> gulmora.control.v1.PollAnswer
 	7,  // 5: gulmora.control.v1.CallWitnessResponse.fetched_state:type_name -> gulmora.control.v1.FetchedState
-	11, // 6: gulmora.control.v1.ExtendRequest.barrier:type_name -> gulmora.control.v1.HistoryPosition
-	12, // 7: gulmora.control.v1.ExtendRequest.length:type_name -> google.protobuf.Duration
-	12, // 8: gulmora.control.v1.Vote.earlier_promise:type_name -> google.protobuf.Duration
-	12, // 9: gulmora.control.v1.Vote.fence_bound:type_name -> google.protobuf.Duration
-	12, // 10: gulmora.control.v1.Vote.allowance:type_name -> google.protobuf.Duration
-	11, // 11: gulmora.control.v1.PollAnswer.barrier:type_name -> gulmora.control.v1.HistoryPosition
-	12, // 12: gulmora.control.v1.PollAnswer.allowance:type_name -> google.protobuf.Duration
-	13, // 13: gulmora.control.v1.FetchedState.state:type_name -> gulmora.control.v1.DesiredState
+	13, // 6: gulmora.control.v1.ExtendRequest.barrier:type_name -> gulmora.control.v1.HistoryPosition
+	14, // 7: gulmora.control.v1.ExtendRequest.length:type_name -> google.protobuf.Duration
+	14, // 8: gulmora.control.v1.Vote.earlier_promise:type_name -> google.protobuf.Duration
+	14, // 9: gulmora.control.v1.Vote.fence_bound:type_name -> google.protobuf.Duration
+	14, // 10: gulmora.control.v1.Vote.allowance:type_name -> google.protobuf.Duration
+	13, // 11: gulmora.control.v1.PollAnswer.barrier:type_name -> gulmora.control.v1.HistoryPosition
+	14, // 12: gulmora.control.v1.PollAnswer.allowance:type_name -> google.protobuf.Duration
+	15, // 13: gulmora.control.v1.FetchedState.state:type_name -> gulmora.control.v1.DesiredState
 	10, // 14: gulmora.control.v1.GetLeaseStatusResponse.status:type_name -> gulmora.control.v1.LeaseStatus
-	13, // 15: gulmora.control.v1.LeaseStatus.state:type_name -> gulmora.control.v1.DesiredState
-	12, // 16: gulmora.control.v1.LeaseStatus.remaining:type_name -> google.protobuf.Duration
-	12, // 17: gulmora.control.v1.LeaseStatus.extension_remaining:type_name -> google.protobuf.Duration
-	12, // 18: gulmora.control.v1.LeaseStatus.control_silence:type_name -> google.protobuf.Duration
-	0,  // 19: gulmora.control.v1.WitnessService.CallWitness:input_type -> gulmora.control.v1.CallWitnessRequest
-	8,  // 20: gulmora.control.v1.WitnessService.GetLeaseStatus:input_type -> gulmora.control.v1.GetLeaseStatusRequest
-	1,  // 21: gulmora.control.v1.WitnessService.CallWitness:output_type -> gulmora.control.v1.CallWitnessResponse
-	9,  // 22: gulmora.control.v1.WitnessService.GetLeaseStatus:output_type -> gulmora.control.v1.GetLeaseStatusResponse
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 15: gulmora.control.v1.LeaseStatus.state:type_name -> gulmora.control.v1.DesiredState
+	14, // 16: gulmora.control.v1.LeaseStatus.remaining:type_name -> google.protobuf.Duration
+	14, // 17: gulmora.control.v1.LeaseStatus.extension_remaining:type_name -> google.protobuf.Duration
+	14, // 18: gulmora.control.v1.LeaseStatus.control_silence:type_name -> google.protobuf.Duration
+	12, // 19: gulmora.control.v1.Outage.sites:type_name -> gulmora.control.v1.OutageSite
+	0,  // 20: gulmora.control.v1.WitnessService.CallWitness:input_type -> gulmora.control.v1.CallWitnessRequest
+	8,  // 21: gulmora.control.v1.WitnessService.GetLeaseStatus:input_type -> gulmora.control.v1.GetLeaseStatusRequest
+	1,  // 22: gulmora.control.v1.WitnessService.CallWitness:output_type -> gulmora.control.v1.CallWitnessResponse
+	9,  // 23: gulmora.control.v1.WitnessService.GetLeaseStatus:output_type -> gulmora.control.v1.GetLeaseStatusResponse
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_witness_service_proto_init() }
@@ -910,13 +1105,14 @@ func file_gulmora_control_v1_witness_service_proto_init() {
 		(*CallWitnessResponse_PollAnswer)(nil),
 		(*CallWitnessResponse_FetchedState)(nil),
 	}
+	file_gulmora_control_v1_witness_service_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_witness_service_proto_rawDesc), len(file_gulmora_control_v1_witness_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,7 +27,11 @@ const (
 )
 
 // NoLeaderError reports that no leader answered, and why.
-type NoLeaderError struct{ Problem *controlv1.Problem }
+type NoLeaderError struct {
+	Problem *controlv1.Problem
+	// Outage is nil if no router answered either.
+	Outage *controlv1.Outage
+}
 
 func (e NoLeaderError) Error() string {
 	return "no leader answered, so the fleet's figures are unknown"
@@ -37,11 +41,12 @@ func (e NoLeaderError) Error() string {
 type Reader struct {
 	*client.Client
 	members consensus.Client
+	routers []core.Member
 }
 
-// NewReader returns a Reader that contacts controls.
-func NewReader(dialer *transport.Dialer, controls []core.Member) *Reader {
-	return &Reader{client.New(dialer, controls), consensus.Client{Dialer: dialer, Controls: controls}}
+// NewReader returns a Reader that contacts controls, and routers if those have no leader.
+func NewReader(dialer *transport.Dialer, controls, routers []core.Member) *Reader {
+	return &Reader{client.New(dialer, controls), consensus.Client{Dialer: dialer, Controls: controls}, routers}
 }
 
 // GetOverview returns the status with its nodes and health. Without a quorum it
@@ -70,7 +75,7 @@ func (r *Reader) waitForDiagnosis(ctx context.Context) error {
 		members := r.members.ListStatuses(queryContext)
 		cancel()
 		if problem := DiagnoseMembers(members); problem != nil && (!health.CanHaveQuorum(convertMembers(members)) || time.Since(start) >= electionTimeout) {
-			return NoLeaderError{problem}
+			return r.newNoLeaderError(ctx, problem)
 		}
 	}
 }
