@@ -72,25 +72,26 @@ func CanHaveQuorum(controls []*controlv1.NodeStatus) bool {
 	return 2*len(nodeList(controls).selectStates(stateUnreachable)) < len(controls)
 }
 
+const frozenEffect = "Rollouts, rollbacks, revocations and all other changes are frozen"
+
 // DiagnoseMissingLeader explains why no leader answers, from each control node's own answer to the operator.
 // needsEveryNode means that those which answer cannot vote until all do, because a majority has rebooted or lost its disks.
 func DiagnoseMissingLeader(controls []*controlv1.NodeStatus, needsEveryNode bool) *controlv1.Problem {
-	const effect = "Every site refuses requests once its lease lapses"
 	switch unreachable := nodeList(controls).selectStates(stateUnreachable); {
 	case len(unreachable) == len(controls):
-		return controlUnreachable.newNodeProblem("The fleet's state is unknown. No control node answers this machine", controls)
+		return controlUnreachable.newNodeProblem("No control node answers this machine. If they are down, rollouts, rollbacks, revocations and all other changes are frozen", controls)
 	case !CanHaveQuorum(controls):
-		return quorumLost.newNodeProblem(fmt.Sprintf("%s. %d of %d control nodes do not answer", effect, len(unreachable), len(controls)), unreachable)
+		return quorumLost.newNodeProblem(fmt.Sprintf("%s. %d of %d control nodes do not answer", frozenEffect, len(unreachable), len(controls)), unreachable)
 	case needsEveryNode && len(unreachable) > 0:
-		return quorumLost.newNodeProblem(effect+". After a reboot or a loss of disks, the others cannot form a quorum without", unreachable)
+		return quorumLost.newNodeProblem(frozenEffect+". After a reboot or a loss of disks, the others cannot form a quorum without", unreachable)
 	default:
-		return noLeader.newNodeProblem(effect+". These control nodes answer this machine, but have elected no leader", nodeList(controls).selectStates(stateNotReady))
+		return noLeader.newNodeProblem(frozenEffect+". These control nodes answer this machine, but have elected no leader", nodeList(controls).selectStates(stateNotReady))
 	}
 }
 
 // DiagnoseLostLogs returns the problem of a group that can elect no leader, because at least half of its nodes have no log.
 func DiagnoseLostLogs(emptyCount, controlCount int) *controlv1.Problem {
-	problem := noLeader.newProblem("Every site refuses requests once its lease lapses. The control group has no log on %d of %s, so it cannot elect a leader.",
+	problem := noLeader.newProblem(frozenEffect+". The control group has no log on %d of %s, so it cannot elect a leader.",
 		emptyCount, english.Plural(controlCount, "node", ""))
 	command := "`gulmora quorum override`"
 	if emptyCount == controlCount {
@@ -109,7 +110,7 @@ func (d *diagnosis) checkControlGroup() {
 	}
 	d.addNodeProblem(controlNodeDown, margin+". "+describePart(down, controls, "control node")+" unreachable or not ready", down)
 	if len(down) == 0 && len(controls) < minRedundantControlCount {
-		d.addNodeProblem(controlNotRedundant, "The failure of one control node stops every site, because the group has only", controls)
+		d.addNodeProblem(controlNotRedundant, "The failure of one control node freezes all changes, and stops a fleet without witnesses, because the group has only", controls)
 	}
 	if recovery := d.status.GetRecovery(); recovery != "" {
 		d.addProblem(recovering, "No lease is granted until the recovery ends: %s", recovery)
