@@ -186,7 +186,11 @@ func (s step) proposeAssignments(plan *capacityPlan, isCommitNext bool) {
 	changes, isSettled := fleet.reassignAbsentWorkers(desired), s.state.GetIncomingRollout() == nil
 	isSettled = isSettled && !hasReloadsLeft(plan.Workers)
 	reassignedCount := 0
-	for index, worker := range plan.Workers {
+	workers := plan.Workers
+	if isCommitNext && s.canActivateEarly() {
+		workers = plan.WorkersAtCommit
+	}
+	for index, worker := range workers {
 		name, version := fleet.workerNames[index], fleet.versions[worker.Assignment]
 		isSettled = isSettled && worker.Assignment == planner.Incoming
 		if worker.Assignment != fleet.Workers[index].Assignment {

@@ -10,6 +10,8 @@ const (
 	confirmationGracePeriod = 30 * time.Second
 	// confirmerCount workers of a scope confirm Incoming at once, so that the loss of one costs no time.
 	confirmerCount = 2
+	// A fleet without a spare worker lets requests wait for 1 / confirmationQueueDivisor of the queue's limit during a confirmation.
+	confirmationQueueDivisor = 3
 )
 
 func matchUnconfirmed(worker *Worker) bool { return worker.UnconfirmedScope != "" }
@@ -114,5 +116,10 @@ func (a allocator) getConfirmationKeptSlots() float64 {
 	if a.mayForceStep() {
 		return 1
 	}
-	return a.newFallbackMargin().getSlotsForOpenStreams(a.totalStreams, a.countStreams(Outgoing))
+	keptSlots := a.newFallbackMargin().getSlotsForOpenStreams(a.totalStreams, a.countStreams(Outgoing))
+	if !a.isQueueShort() {
+		return keptSlots
+	}
+	// The rest of the queue is for random arrivals, and for the wave that follows.
+	return max(keptSlots*getSufficientShare(a.reloadTime+a.meanDuration, a.getQueueLimit()/confirmationQueueDivisor), 1)
 }

@@ -118,3 +118,13 @@ func TestWorkerThatStartedWithoutAConfirmationFreesTheSpareSlots(t *testing.T) {
 	f.Workers[0].UnconfirmedScope = ""
 	require.Empty(t, f.listAssigned())
 }
+
+func TestFleetWithoutASpareWorkerQueuesDuringABriefConfirmation(t *testing.T) {
+	for loadDuration, expectedCount := range map[time.Duration]int{24 * time.Second: 1, restartTime: 0} {
+		f := newUnconfirmedFleet(2, 3, 0.86)
+		for index := range f.Workers {
+			f.Workers[index].LoadDuration = loadDuration
+		}
+		require.Len(t, f.listAssigned(), expectedCount, loadDuration)
+	}
+}

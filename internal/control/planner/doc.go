@@ -25,6 +25,9 @@
 //  4. All remaining cohorts move if their delay is within its limit, and waiting would not
 //     shorten it much. Otherwise those move that Incoming admits without a delay.
 //
+// After the last wave, Outgoing's workers drain packingLead before their streams fit on the others, beginning with that wave's commit.
+// Those that Incoming does not need wait until most of their streams have ended.
+//
 // So swaps of seconds yield one step, and restarts of minutes yield waves. If the fleet is too full
 // for either, one worker reloads at a time, and the version with more slots queues its requests.
 //

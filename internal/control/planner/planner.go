@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// packingLead is the seconds by which a drain starts before the reports show room for its streams.
-	// There is room by the time that it takes effect, and until then the streams stay where they are.
-	packingLead         = 0.8
-	maxPackingLeadShare = 0.1
+	// packingLead is the seconds by which a drain starts before the reports show room for its streams. It covers the age of the
+	// reports, the assignment and the streams' reserves. Until there is room, the streams stay where they are, and some end.
+	packingLead         = 2
+	maxPackingLeadShare = 0.25
+	// retiredPackingLead replaces it while a wave may depend on the drain, because the projection lets none wait for room.
+	retiredPackingLead = 0.8
 	// maxMeasuredPrefillShare limits Fleet.PrefillSlots. Above it the measurement is mostly queueing, or the prefill of an engine that batches prompts.
 	maxMeasuredPrefillShare = 0.6
 )
@@ -71,6 +73,8 @@ const (
 type Plan struct {
 	// Workers is Fleet.Workers with the new assignments.
 	Workers []Worker
+	// WorkersAtCommit also has the drains that a last Wave permits, if it becomes active within activationDelay. Otherwise it is Workers.
+	WorkersAtCommit []Worker
 	// Wave has the cohorts that should move from Outgoing to Incoming now.
 	Wave        core.CohortSet
 	StallReason StallReason
@@ -133,6 +137,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	if len(plan.UntriedSiteIndexes) > 0 || p.awaitsSiteVerdict(plan.Wave) {
 		plan.Wave = core.CohortSet{}
 	}
+	plan.WorkersAtCommit = p.planDrainsAtCommit(plan.Wave)
 	return plan
 }
 
@@ -241,9 +246,18 @@ func (p *planner) getNeededSlots(role Role) float64 {
 		return p.countStreams(role) * (1 + minSlackShare)
 	}
 	if p.Cohorts[role].IsEmpty() {
-		return p.countStreams(role) * (1 - min(p.getTurnover(packingLead), maxPackingLeadShare))
+		return p.getPackedSlots(role)
 	}
 	return p.margin.getSlotsForOpenStreams(p.SumDemand(p.Cohorts[role]).GetStreamCount(), p.countStreams(role))
+}
+
+// getPackedSlots returns the slots that the streams of role need after packingLead, if it admits no further ones.
+func (p *planner) getPackedSlots(role Role) float64 {
+	lead := float64(packingLead)
+	if role == Retired {
+		lead = retiredPackingLead
+	}
+	return p.countStreams(role) * (1 - min(p.getTurnover(lead), maxPackingLeadShare))
 }
 
 func (p *planner) getLargestWorkerSlots(matches func(*Worker) bool) float64 {

@@ -66,7 +66,7 @@ func TestWorkersReloadInOrderOfCost(t *testing.T) {
 // newPackedFleet has two sites whose clients have all moved, and one worker that Outgoing's streams no longer need.
 func newPackedFleet() *testFleet {
 	f := newTestFleet(2, 5, 100, swapTime).withMovedShare(1).withLoad(0.9).withIncoming(2, statesReady, 0)
-	f.Sites[0].StreamCounts[Outgoing], f.Sites[1].StreamCounts[Outgoing] = 380, 320
+	f.Sites[0].StreamCounts[Outgoing], f.Sites[1].StreamCounts[Outgoing] = 400, 340
 	return f
 }
 
@@ -82,8 +82,8 @@ func TestPackingPrefersASiteThatSpillsAllNewRequests(t *testing.T) {
 
 func TestPackingStartsBeforeTheStreamsFit(t *testing.T) {
 	f := newPackedFleet()
-	f.Sites[1].StreamCounts[Outgoing] = 350
-	require.Len(t, f.listAssigned(), 3)
+	f.Sites[1].StreamCounts[Outgoing] = 400
+	require.Len(t, f.listAssigned(), 3, "the 800 streams fit on seven workers within packingLead")
 }
 
 func TestDrainsAreRevokedWhenTheLoadReturns(t *testing.T) {

@@ -1,7 +1,11 @@
 package planner
 
-// maxDisplacedCount is the streams that may leave their site to free a worker that no version needs yet.
-const maxDisplacedCount = 1
+const (
+	// maxDisplacedCount is the streams that may leave their site to free a worker that no version needs yet.
+	maxDisplacedCount = 1
+	// Such a worker drains once its version occupies at most maxSparseShare of its slots.
+	maxSparseShare = 0.25
+)
 
 // successor is the version that has all the cohorts, and gets the workers that a pool without cohorts releases.
 // Its methods accept nil, which means that there is no such version.
@@ -32,8 +36,8 @@ func (p *pool) newSuccessor() *successor {
 	}
 }
 
-// canWaitFor reports whether worker should keep its streams until most have ended. Moving them to other
-// sites repeats their prefill, and takes the wide-area links from the next release's transfer.
+// canWaitFor reports whether worker should keep its streams until most have ended. Moving them
+// repeats their prefill, and a move to another site takes the wide-area links from the next release's transfer.
 // During that transfer even an empty worker waits, so that it loads only Incoming, and needs no drain for it.
 func (s *successor) canWaitFor(worker *Worker) bool {
 	if s == nil {
@@ -44,8 +48,17 @@ func (s *successor) canWaitFor(worker *Worker) bool {
 		return false
 	}
 	site := worker.SiteIndex
+	if s.role == Incoming && s.hasHeadroom(site) && s.pool.countStreams(s.pool.role) > maxSparseShare*s.pool.sumSlots(matchPlanned(s.pool.role)) {
+		return true
+	}
 	shouldWait := isStaging || worker.Slots-s.pool.getFreeSlots(site) > maxDisplacedCount
 	return shouldWait && s.slots >= s.neededSlots && s.siteSlots[site] >= s.neededShare*s.pool.siteSlots[site]
+}
+
+// hasHeadroom reports whether the fleet and one site have the slots that the successor needs, with the configured slack and without a queue.
+func (s *successor) hasHeadroom(siteIndex int) bool {
+	slackRatio := 1 + s.pool.SlackShare
+	return s.pool.getCurrentDelay().Seconds() <= negligibleDelay && s.slots >= slackRatio*s.neededSlots && s.siteSlots[siteIndex] >= slackRatio*s.neededShare*s.pool.siteSlots[siteIndex]
 }
 
 // addWorker counts a worker that the pool has released.

@@ -85,3 +85,14 @@ func TestIdleRetiredWorkerWaitsForTheReleaseThatIsStaging(t *testing.T) {
 		require.GreaterOrEqual(t, matchCount, 5, name)
 	}
 }
+
+func TestWorkerThatNoVersionNeedsDrainsOnceMostOfItsStreamsHaveEnded(t *testing.T) {
+	countKept := func(oldStreamCount, queuedCount float64) int {
+		f := newTestFleet(1, 20, 100, swapTime).withMovedShare(1).withLoad(0.4).withIncoming(12, statesReady, 0)
+		f.Sites[0].StreamCounts, f.QueuedCount = [RoleCount]float64{Incoming: 800 - oldStreamCount, Outgoing: oldStreamCount}, queuedCount
+		return len(f.Workers) - len(f.listAssigned())
+	}
+	require.Equal(t, 8, countKept(300, 0))
+	require.Less(t, countKept(150, 0), 8)
+	require.Less(t, countKept(300, 50), 8, "a queue shows that the estimate of the need is wrong")
+}

@@ -332,6 +332,16 @@ func TestReferencesReturnToServiceWhenTheLoadNeedsThem(t *testing.T) {
 	require.Len(t, s.listReferences(), 2)
 }
 
+func TestReferenceReturnsAtOnceToAFleetThatIsAboutToQueue(t *testing.T) {
+	s := newSettledSimulation(t, 20, nil)
+	s.streamCount, s.hasCutoverQueue = 1750, true
+	s.runFor(10 * time.Second)
+	require.Len(t, s.listReferences(), 2)
+	s.hasCutoverQueue = false
+	s.runFor(5 * time.Second)
+	require.Len(t, s.listReferences(), 1)
+}
+
 func TestBusyFleetSparesNoReference(t *testing.T) {
 	s := newSimulation(t, 20, nil)
 	s.streamCount = 1600

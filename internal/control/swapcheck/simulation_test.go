@@ -70,6 +70,7 @@ type simulation struct {
 	// getLogprobError, unless nil, returns a difference from the correct logprob that is within the tolerance.
 	getLogprobError func(loadEvent) float32
 	streamCount     float64
+	hasCutoverQueue bool
 	updateCount     int
 	loads           []loadEvent
 	// independentResults has the version's name and the result of each start or reference load so far.
@@ -170,6 +171,7 @@ func (s *simulation) settle() {
 
 func (s *simulation) measureFleet() swapcheck.Fleet {
 	fleet := swapcheck.Fleet{Desired: s.desired, StreamCount: s.streamCount, SlackShare: 0.15, IsRollingOut: s.desired.GetTarget() != nil}
+	fleet.HasCutoverQueue = s.hasCutoverQueue
 	for _, worker := range s.workers {
 		if member := controlapi.FindMember(s.desired.GetRegistry(), worker.name); !worker.isDown && worker.report != nil {
 			measured := swapcheck.Worker{Member: member, Report: worker.report}

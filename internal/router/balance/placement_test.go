@@ -84,3 +84,12 @@ func TestPackingFillsTheFirstWorkersAsFastAsTheirPrefillAllows(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestPackingSpreadsSimultaneousPromptsOverTheFirstHalfOfTheWorkers(t *testing.T) {
+	var actual []int
+	for promptHash := range uint64(6) {
+		index, _ := SplitPools(6, 0).ChooseForPacking(newWorkers(8, 8, 8, 8, 8, 8), time.Second, promptHash)
+		actual = append(actual, index)
+	}
+	require.Equal(t, []int{0, 1, 2, 0, 1, 2}, actual)
+}

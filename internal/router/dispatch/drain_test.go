@@ -93,6 +93,24 @@ func TestWorkersEmptyOneAfterAnotherAtTheRateOfTheTargetsPrefill(t *testing.T) {
 	})
 }
 
+func TestStreamThatWaitsForASlotInARolloutMigratesAsSoonAsOneIsFree(t *testing.T) {
+	const promptCount, tokenCount = 15, 400
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source := f.addEngine(1, digest1)
+		f.calibratePrefill()
+		client := f.startPrompt("", promptCount*testPromptSize, tokenCount)
+		time.Sleep(2 * time.Second)
+		f.assignDrains()
+		source.drainVersion()
+		time.Sleep(2 * time.Second)
+		target := f.addEngine(1, digest1)
+		require.Less(t, waitUntilEmpty(source)[0], promptCount*testPrefillDuration+3*testTokenInterval, "the reserve was full")
+		waitUntilEmpty(target)
+		client.requireConsistent(tokenCount)
+		require.LessOrEqual(t, client.longestGap, pacing.MaxGap)
+	})
+}
+
 func TestStreamThatEndsBeforeTheDrainDoesNotMigrate(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		source := f.addEngine(2, digest1)
