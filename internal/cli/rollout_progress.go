@@ -38,7 +38,16 @@ func followRollout(command *cobra.Command, client *client.Client, rollout *contr
 func showProgress(command *cobra.Command, client *client.Client, rollout *controlv1.Rollout) (*controlv1.Rollout, error) {
 	follower := rolloutFollower{display: progress.New(command.ErrOrStderr()), printedAt: time.Now()}
 	defer follower.display.Close()
-	ended, err := client.WaitForRollout(command.Context(), rollout.Id, follower.showStatus)
+	hasFetchedEstimates := false
+	ended, err := client.WaitForRollout(command.Context(), rollout.Id, func(status *controlv1.Status) {
+		if !hasFetchedEstimates && hasInspectedWorker(status) {
+			hasFetchedEstimates = true
+			for _, estimate := range fetchEstimates(command.Context(), client, status.GetRollout()) {
+				follower.display.Printf("%s", estimate.GetDescription())
+			}
+		}
+		follower.showStatus(status)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("stopped following the rollout of %s, which continues (see `gulmora rollout status --watch`): %w", rollout.Version, cmp.Or(context.Cause(command.Context()), err))
 	}

@@ -23,7 +23,9 @@ type cutoverQueue struct {
 }
 
 func (q *cutoverQueue) recordPlan(plan planner.Plan, now clock.Instant) {
-	if slices.ContainsFunc(plan.Workers, func(worker planner.Worker) bool { return worker.IsDraining() || worker.IsLoading() && worker.PhaseDuration > 0 }) {
+	if slices.ContainsFunc(plan.Workers, func(worker planner.Worker) bool {
+		return worker.IsDraining() || worker.IsLoading() && worker.PhaseDuration > 0
+	}) {
 		q.reloadedAt = now
 	}
 }

@@ -59,6 +59,7 @@ func (a assessment) measureFleet() *measuredFleet {
 	a.progress.retries.markRetries(fleet, a.progress.isStalled, a.now)
 	a.markUnconfirmedWorkers(fleet)
 	fleet.completeSleepStates()
+	a.progress.wakes.updateFleet(fleet)
 	setLoadDurations(fleet.Workers, fleet.loadForecasts)
 	a.progress.reloads.updateWorkers(fleet, a.now)
 	return fleet

@@ -62,7 +62,8 @@ type leader struct {
 	identities  identityTracker
 	nextRaiseAt clock.Instant
 
-	swapJob swapcheck.Job
+	swapJob   swapcheck.Job
+	estimates estimateCache
 	// assignedPlan is the latest plan that was compared with the assignments.
 	assignedPlan *capacityPlan
 

@@ -25,8 +25,8 @@ type loadForecast struct {
 	swap *controlv1.LoadForecast
 	// next is the report's forecast for the incoming version or, if the worker has that loaded, for another one. It may be nil.
 	next *controlv1.LoadForecast
-	// nextRelease is WorkerReport.next_load.
-	nextRelease *controlv1.LoadForecast
+	// nextRelease is WorkerReport.next_load, and outgoing the forecast for the outgoing version. Both may be nil.
+	nextRelease, outgoing *controlv1.LoadForecast
 	// hasVoted means that the worker has both swapped to the incoming version and started it, so a further load of it confirms nothing.
 	hasVoted bool
 }
@@ -50,6 +50,7 @@ func newLoadForecast(report *controlv1.WorkerReport, versions [planner.RoleCount
 		sameProfile:  report.GetNextLoad().GetDuration().AsDuration(),
 		otherVersion: forecast,
 		swap:         swap,
+		outgoing:     versions[planner.Outgoing].GetLoadForecast(),
 		nextRelease:  report.GetNextLoad(),
 		next:         cmp.Or(next, report.GetNextLoad()),
 	}

@@ -75,7 +75,7 @@ func (a assessment) newPolicy() planner.Policy {
 	policy := planner.Policy{
 		Seed:              a.rollout.GetId(),
 		SlackShare:        a.config.CapacitySlack,
-		MaxDelay:          a.config.MaxDelay,
+		MaxDelay:          a.getMaxDelay(),
 		IsBlocked:         !a.isGateExpected() || options.GetStageOnly(),
 		ShouldWithdraw:    a.shouldWithdraw() || options.GetStageOnly(),
 		IsHeld:            a.state.IsRolloutHeld(),
@@ -83,15 +83,19 @@ func (a assessment) newPolicy() planner.Policy {
 		AcceptsShedding:   options.GetAcceptShedding() || options.GetUrgent(),
 		IsCapacityGrowing: a.now.Sub(a.progress.grownAt) < a.config.CapacityGrowthTimeout,
 	}
-	if maxDelay := options.GetMaxDelay(); maxDelay != nil {
-		policy.MaxDelay = maxDelay.AsDuration()
-	}
 	if !policy.IsRollback && !options.GetUrgent() {
 		policy.CanaryShare = options.GetCanaryShare()
 		policy.IsBackingOff = a.rollout.GetEpoch() == 0 && a.now < a.progress.backoff.endsAt
 	}
 	a.reviewOutgoing().applyToPolicy(&policy)
 	return policy
+}
+
+func (a assessment) getMaxDelay() time.Duration {
+	if maxDelay := a.rollout.GetOptions().GetMaxDelay(); maxDelay != nil {
+		return maxDelay.AsDuration()
+	}
+	return a.config.MaxDelay
 }
 
 // isGateExpected reports whether the gate passes, or lacks only new reports because workers keep the files of the previous version.

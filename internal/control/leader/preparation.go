@@ -18,7 +18,7 @@ const unknownSwitchDuration = 10 * time.Second
 func newSleepState(incoming, outgoing *controlv1.LoadForecast) planner.SleepState {
 	state := planner.SleepState{
 		NeedsStart: incoming != nil && !incoming.GetSwaps() && !incoming.GetWakes(),
-		CanSleep:   cmp.Or(incoming, outgoing).GetKeepsSleeper(),
+		CanSleep:   cmp.Or(incoming, outgoing).GetKeepsSleeper() && !incoming.GetSwaps(),
 	}
 	state.HasSleeper[planner.Incoming], state.HasSleeper[planner.Outgoing] = incoming.GetWakes(), outgoing.GetWakes()
 	if state.CanSleep {
@@ -63,6 +63,9 @@ func (a assessment) newPreparationBlocker() blocker {
 		reason: fmt.Sprintf("preparing %s while all clients stay on %s: its engine is starting on %s and asleep on %d",
 			a.rollout.GetVersion(), a.state.GetDesiredState().GetCurrent().GetName(), english.Plural(len(starting.names), "worker", ""), len(asleep.names)),
 		remedy: "check the engines that `gulmora node list` shows as loading; " + urgentRemedy,
+	}
+	if a.getPlan().Preparation.AwaitsWake {
+		result.reason += ", and no client moves before one has woken"
 	}
 	if failed := a.selectWorkers((*planner.Worker).HasFailedToLoad); len(failed.names) > 0 {
 		result.reason += fmt.Sprintf("; it has failed on %s, and %s reports %.300q", joinFirst(failed.names, ", "), failed.names[0], a.getWorkerError(failed.names[0]))

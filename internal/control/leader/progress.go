@@ -36,6 +36,7 @@ type rolloutProgress struct {
 	// hasClientIDs means that a request has had a client ID. A pause in such requests does not release a stalled canary.
 	hasClientIDs bool
 	reloads      reloadTracker
+	wakes        wakeTracker
 	hold         holdEstimate
 	outgoing     outgoingReview
 	retries      retryTracker

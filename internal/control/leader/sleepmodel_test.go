@@ -19,6 +19,8 @@ type modelSleepers struct {
 	asleepAt clock.Instant
 	// failsNextWake stops that engine, and disables sleep on the worker.
 	failsNextWake bool
+	// unwakeableVersion fails in the same way at each wake.
+	unwakeableVersion string
 	// startCount and abortCount count the engine processes, and those that were stopped during their start.
 	startCount, abortCount int
 }
@@ -43,7 +45,7 @@ func (s *modelSleepers) unloadInstance(instance *modelInstance, now clock.Instan
 func (s *modelSleepers) beginLoad(version string, startTime time.Duration, now clock.Instant) clock.Instant {
 	now = max(now, s.asleepAt)
 	if s.isAsleep(version) {
-		if now = now.Add(s.wakeTime); !s.failsNextWake {
+		if now = now.Add(s.wakeTime); !s.failsNextWake && version != s.unwakeableVersion {
 			return now
 		}
 		s.stopEngine(version)
@@ -68,7 +70,7 @@ func (w *modelWorker) forecastLoad(version string) *controlv1.LoadForecast {
 	if sleepers.isAsleep(version) {
 		duration = sleepers.wakeTime
 	}
-	forecast := &controlv1.LoadForecast{Wakes: sleepers.isAsleep(version), KeepsSleeper: sleepers.sleepTime > 0}
+	forecast := &controlv1.LoadForecast{Wakes: sleepers.isAsleep(version), KeepsSleeper: sleepers.sleepTime > 0, StartDuration: durationpb.New(w.getLoadTime())}
 	if forecast.GetKeepsSleeper() {
 		forecast.SwitchDuration = durationpb.New(sleepers.sleepTime + sleepers.wakeTime)
 		if forecast.GetWakes() {

@@ -66,6 +66,9 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 	}
 	status.Traffic = traffic.SumReports(trafficReports)
 	status.Versions = listVersionStatuses(desired.GetRegistry(), workers)
+	if request.GetIncludeEstimates() {
+		status.Estimates = l.listEstimates(now)
+	}
 	if request.GetIncludeNodes() {
 		status.Nodes, status.DepartedWorkers = l.listNodeStatuses(sites, workers, now), c.state.ListDepartedWorkers()
 	}

@@ -3,7 +3,13 @@
 // keeps no state: after a failover, a fault or an operator's command, the next
 // plan starts from what is loaded then.
 //
-// A plan has two phases. The first proves that Incoming loads, and the second moves the clients.
+// A plan proves that Incoming loads, and then moves the clients. If engines must start and can sleep, it first prepares them.
+//
+// # Prepare
+//
+// All clients stay on Outgoing, which keeps only the margin for random arrivals, because a worker returns to it in one wake.
+// The spare workers start Incoming, and return as far as further starts need their turn. The phase ends when the workers
+// that need no start have the preferred margin, and one of them has woken, or when no further worker can be prepared.
 //
 // # Prove
 //

@@ -52,6 +52,8 @@ type Fleet struct {
 	IdleDuration time.Duration
 	// HasClientIDs means that a recent request has had a client ID. Load can miss short requests.
 	HasClientIDs bool
+	// HasWokenIncoming means that an engine of Incoming has slept, and has then woken and passed its checks.
+	HasWokenIncoming bool
 }
 
 // Site is one live site.

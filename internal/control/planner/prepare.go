@@ -2,17 +2,21 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// extraStartShare of the required slots is started in addition, so that a failed start or the noise of the load costs no further round.
-	extraStartShare = 0.04
+	// Above the required slots, extraStartShare of them and extraDeviationCount standard deviations of random arrivals
+	// are started, so that a failed start or the noise of the load costs no further round.
+	extraStartShare, extraDeviationCount = 0.03, 2
 	// Starts are aborted once Outgoing's slots fall below minServedShare of the mean demand, or its requests wait for maxPreparationDelay.
 	// Random arrivals reach neither, which matters because each abort loses a start.
 	minServedShare      = 0.95
 	maxPreparationDelay = time.Second
+	// riseDeviationCount is the standard deviations of random arrivals above which the load has risen.
+	riseDeviationCount = 1.5
 )
 
 // Preparation is the progress of a release whose engines are started and put to sleep before any client moves.
@@ -22,10 +26,12 @@ type Preparation struct {
 	// RoundCount is how many starts must still follow each other, and TimeLeft is their duration.
 	RoundCount int
 	TimeLeft   time.Duration
+	// AwaitsWake means that only a trial of a wake is left.
+	AwaitsWake bool
 }
 
 // IsRunning is false for a plan that prepares nothing.
-func (p Preparation) IsRunning() bool { return p.RoundCount > 0 }
+func (p Preparation) IsRunning() bool { return p.RoundCount > 0 || p.AwaitsWake }
 
 // preparer computes the preparation phase of one Plan.
 type preparer struct {
@@ -45,18 +51,19 @@ func (a allocator) prepare(plan *Plan, step nextStep) (isFinal bool) {
 		return false
 	}
 	p := a.newPreparer()
-	preparedSlots := p.sumSlots((*Worker).isPrepared)
-	if preparedSlots >= p.requiredSlots {
-		return false
-	}
 	preparation := p.estimatePreparation()
-	if !preparation.IsRunning() {
+	if preparation.AwaitsWake = preparation.RoundCount == 0 && p.canTryWake(); !preparation.IsRunning() {
 		return false
 	}
 	p.returnFailedWorkers()
-	if !p.relieveOutgoing() {
+	switch {
+	case p.relieveOutgoing():
+	case preparation.AwaitsWake:
+		p.tryWakes(math.Inf(1))
+	default:
+		p.tryWakes(math.SmallestNonzeroFloat64)
 		p.startEngines()
-		p.returnPreparedWorkers()
+		p.returnPreparedWorkers(min(p.getMissingSlots(), sumWorkerSlots(p.listCandidates())))
 	}
 	*plan = Plan{Workers: a.Workers, Preparation: preparation, RoundCount: 1, TimeLeft: preparation.TimeLeft + p.getSwitchDuration()}
 	return true
@@ -71,9 +78,13 @@ func (p *planner) needsPreparation(stallReason StallReason, step nextStep) bool 
 	return p.sumSlots(func(worker *Worker) bool { return worker.CanSleep }) > 0 && p.sumSlots((*Worker).loadsInPlace) < max(p.totalStreams, 1)
 }
 
-// newPreparer uses the mean demand, because a round outlasts its noise.
+// getMeanCount omits the noise of random arrivals, which a round of starts outlasts, but follows a rise that they do not explain.
+func (d Demand) getMeanCount() float64 {
+	return max(d.Smoothed, d.Current-riseDeviationCount*math.Sqrt(d.Current))
+}
+
 func (a allocator) newPreparer() *preparer {
-	demand, totalSlots := a.SumDemand(a.remaining).Smoothed, a.sumSlots(matchAll)
+	demand, totalSlots := a.SumDemand(a.remaining).getMeanCount(), a.sumSlots(matchAll)
 	// A shortage after the cutover lasts as long as a start, however many workers wake in seconds.
 	restarting := *a.planner
 	for _, worker := range a.listWorkers(func(worker *Worker) bool { return !worker.isPrepared() }) {
@@ -86,7 +97,7 @@ func (a allocator) newPreparer() *preparer {
 	if a.ShouldWithdraw {
 		p.requiredSlots = totalSlots // No wave is near, and the load at that time is unknown.
 	}
-	p.targetSlots = max(p.requiredSlots*(1+extraStartShare), a.getEqualShareSlots())
+	p.targetSlots = max(p.requiredSlots*(1+extraStartShare)+extraDeviationCount*math.Sqrt(demand), a.getEqualShareSlots())
 	return p
 }
 
@@ -149,6 +160,11 @@ func (p *preparer) getSpareSlots() float64 {
 	return p.sumSlots((*Worker).servesOutgoingSoon) - p.keptSlots
 }
 
+// getReadySpareSlots returns the slots that Outgoing can give up now.
+func (p *preparer) getReadySpareSlots() float64 {
+	return p.sumSlots(matchReady(Outgoing)) - max(p.keptSlots, p.SumDemand(p.remaining).Current)
+}
+
 // returnFailedWorkers frees their share of the spare slots for other workers.
 func (p *preparer) returnFailedWorkers() {
 	for _, worker := range p.listWorkers(matchFailedLoad) {
@@ -207,8 +223,7 @@ func (p *preparer) startEngines() {
 	}
 	// Routers put migrations on a site's first workers, so releasing the last ones moves no stream twice.
 	slices.Reverse(candidates)
-	spareSlots := p.sumSlots(matchReady(Outgoing)) - max(p.keptSlots, p.SumDemand(p.remaining).Current)
-	keptShare := p.keptSlots / p.sumSlots(matchAll)
+	spareSlots, keptShare := p.getReadySpareSlots(), p.keptSlots/p.sumSlots(matchAll)
 	for missingSlots := p.getMissingSlots(); ; {
 		candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
 			site := worker.SiteIndex
@@ -237,60 +252,15 @@ func compareTrueFirst(first, second bool) int {
 	}
 }
 
-// returnPreparedWorkers puts as many new engines to sleep as further starts need. The others stay awake for the cutover.
-func (p *preparer) returnPreparedWorkers() {
-	deficit := min(p.getMissingSlots(), sumWorkerSlots(p.listCandidates()))
-	if deficit <= 0 {
+// returnPreparedWorkers puts new engines to sleep until Outgoing can spare neededSlots. The others stay awake for the cutover.
+func (p *preparer) returnPreparedWorkers(neededSlots float64) {
+	if neededSlots <= 0 {
 		return
 	}
-	deficit = max(deficit, p.getLargestWorkerSlots(matchAll)) - p.getSpareSlots()
-	for _, worker := range p.listWorkers((*Worker).canSleepIncoming) {
+	deficit := max(neededSlots, p.getLargestWorkerSlots(matchAll)) - p.getSpareSlots()
+	for _, worker := range p.listWorkers(func(worker *Worker) bool { return worker.canSleepIncoming() && !worker.isWaking() }) {
 		if deficit > 0 {
 			worker.Assignment, deficit = Outgoing, deficit-worker.Slots
 		}
 	}
-}
-
-// turn is a share of the spare slots, in which one start follows another.
-type turn struct {
-	// seconds is when the latest start ends.
-	seconds, slots float64
-	roundCount     int
-	// isReusable means that the worker then returns to Outgoing.
-	isReusable bool
-}
-
-// estimatePreparation projects the turns until enough workers are prepared, or no further one can be.
-func (p *preparer) estimatePreparation() Preparation {
-	result := Preparation{PreparedSlots: p.sumSlots((*Worker).isPrepared), RequiredSlots: p.requiredSlots}
-	var turns []turn
-	for _, worker := range p.listWorkers(p.isOnTime) {
-		seconds := worker.estimateLoadTimeLeft()
-		if worker.IsDraining() {
-			seconds = p.newReload(worker).getDuration()
-		}
-		turns = append(turns, turn{seconds, worker.Slots, 1, worker.CanSleep})
-	}
-	candidates := p.listCandidates()
-	spareSlots := p.getSpareSlots() + p.sumSlots((*Worker).canSleepIncoming) + p.sumSlots(func(worker *Worker) bool { return matchFailedLoad(worker) && worker.HasSleeper[Outgoing] })
-	addTurns := func(seconds float64, roundCount int) {
-		for ; len(candidates) > 0 && candidates[0].Slots <= spareSlots; candidates = candidates[1:] {
-			worker := candidates[0]
-			turns, spareSlots = append(turns, turn{seconds + p.newReload(worker).getDuration(), worker.Slots, roundCount + 1, worker.CanSleep}), spareSlots-worker.Slots
-		}
-	}
-	addTurns(0, 0)
-	slices.SortStableFunc(turns, func(first, second turn) int { return cmp.Compare(first.seconds, second.seconds) })
-	preparedSlots, switchSeconds := result.PreparedSlots, assignmentDelay+p.getSwitchDuration().Seconds()
-	for ; len(turns) > 0 && preparedSlots < p.requiredSlots; turns = turns[1:] {
-		ended := turns[0]
-		preparedSlots += ended.slots
-		result.RoundCount, result.TimeLeft = max(result.RoundCount, ended.roundCount), max(result.TimeLeft, toDuration(ended.seconds))
-		if ended.isReusable {
-			spareSlots += ended.slots
-			addTurns(ended.seconds+switchSeconds, ended.roundCount)
-		}
-	}
-	result.RequiredSlots = min(result.RequiredSlots, preparedSlots)
-	return result
 }

@@ -27,6 +27,9 @@ func (w *Worker) loadsInPlace() bool {
 // IsStarting reports whether the worker drains for a start of Incoming, or runs that start.
 func (w *Worker) IsStarting() bool { return w.IsLoading() && !w.isPrepared() && matchVerified(w) }
 
+// isWaking reports whether the worker drains for a wake of Incoming, or runs that wake.
+func (w *Worker) isWaking() bool { return w.IsLoading() && w.HasSleeper[Incoming] }
+
 // canSleepIncoming reports whether the worker can return to Outgoing and stay prepared. NeedsStart is from its own
 // report, whereas States can be inferred from the sums of its site, which do not say whose start has ended.
 func (w *Worker) canSleepIncoming() bool {

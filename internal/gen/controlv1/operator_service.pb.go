@@ -189,9 +189,10 @@ type GetStatusRequest struct {
 	AfterChangeIndex uint64               `protobuf:"varint,2,opt,name=after_change_index,json=afterChangeIndex,proto3" json:"after_change_index,omitempty"`
 	Wait             *durationpb.Duration `protobuf:"bytes,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The rollout to report. 0 means the latest.
-	RolloutId     uint64 `protobuf:"varint,4,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RolloutId        uint64 `protobuf:"varint,4,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
+	IncludeEstimates bool   `protobuf:"varint,110,opt,name=include_estimates,json=includeEstimates,proto3" json:"include_estimates,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -250,6 +251,13 @@ func (x *GetStatusRequest) GetRolloutId() uint64 {
 		return x.RolloutId
 	}
 	return 0
+}
+
+func (x *GetStatusRequest) GetIncludeEstimates() bool {
+	if x != nil {
+		return x.IncludeEstimates
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -408,8 +416,10 @@ type Status struct {
 	// The rollout that waits for the running one to end, unless that is `rollout` itself.
 	QueuedRollout *Rollout `protobuf:"bytes,140,opt,name=queued_rollout,json=queuedRollout,proto3" json:"queued_rollout,omitempty"`
 	// Absent if no worker has a forecast.
-	Swaps        *SwapStatus  `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
-	HistoryState HistoryState `protobuf:"varint,120,opt,name=history_state,json=historyState,proto3,enum=gulmora.control.v1.HistoryState" json:"history_state,omitempty"`
+	Swaps *SwapStatus `protobuf:"bytes,110,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	// Only with include_estimates, and while no clients are moving.
+	Estimates    []*ReleaseEstimate `protobuf:"bytes,111,rep,name=estimates,proto3" json:"estimates,omitempty"`
+	HistoryState HistoryState       `protobuf:"varint,120,opt,name=history_state,json=historyState,proto3,enum=gulmora.control.v1.HistoryState" json:"history_state,omitempty"`
 	// Only with include_nodes: the ephemeral workers that left at cluster version 5 or later, and may return.
 	DepartedWorkers []string `protobuf:"bytes,150,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
 	// Absent until the fleet first has witnesses, also after a recovery.
@@ -579,6 +589,13 @@ func (x *Status) GetQueuedRollout() *Rollout {
 func (x *Status) GetSwaps() *SwapStatus {
 	if x != nil {
 		return x.Swaps
+	}
+	return nil
+}
+
+func (x *Status) GetEstimates() []*ReleaseEstimate {
+	if x != nil {
+		return x.Estimates
 	}
 	return nil
 }
@@ -1424,18 +1441,19 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\v2\x1b.gulmora.control.v1.CommandR\acommand\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\"H\n" +
 	"\x0fExecuteResponse\x125\n" +
-	"\arollout\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\arollout\"\xb3\x01\n" +
+	"\arollout\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\arollout\"\xe0\x01\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rinclude_nodes\x18\x01 \x01(\bR\fincludeNodes\x12,\n" +
 	"\x12after_change_index\x18\x02 \x01(\x04R\x10afterChangeIndex\x12-\n" +
 	"\x04wait\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1d\n" +
 	"\n" +
-	"rollout_id\x18\x04 \x01(\x04R\trolloutId\"G\n" +
+	"rollout_id\x18\x04 \x01(\x04R\trolloutId\x12+\n" +
+	"\x11include_estimates\x18n \x01(\bR\x10includeEstimates\"G\n" +
 	"\x11GetStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xf7\b\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xba\t\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1457,7 +1475,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\vrolled_back\x183 \x01(\v2\x1b.gulmora.control.v1.RolloutR\n" +
 	"rolledBack\x12C\n" +
 	"\x0equeued_rollout\x18\x8c\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\rqueuedRollout\x124\n" +
-	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\x12E\n" +
+	"\x05swaps\x18n \x01(\v2\x1e.gulmora.control.v1.SwapStatusR\x05swaps\x12A\n" +
+	"\testimates\x18o \x03(\v2#.gulmora.control.v1.ReleaseEstimateR\testimates\x12E\n" +
 	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\x12*\n" +
 	"\x10departed_workers\x18\x96\x01 \x03(\tR\x0fdepartedWorkers\x12@\n" +
 	"\twitnesses\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.WitnessStatusR\twitnesses\x12*\n" +
@@ -1623,14 +1642,15 @@ var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
 	(*Traffic)(nil),             // 22: gulmora.control.v1.Traffic
 	(*Health)(nil),              // 23: gulmora.control.v1.Health
 	(*SwapStatus)(nil),          // 24: gulmora.control.v1.SwapStatus
-	(*WitnessStatus)(nil),       // 25: gulmora.control.v1.WitnessStatus
-	(*WorkerVersion)(nil),       // 26: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 27: gulmora.control.v1.Binary
-	(NodeState)(0),              // 28: gulmora.control.v1.NodeState
-	(*Process)(nil),             // 29: gulmora.control.v1.Process
-	(*LoadForecast)(nil),        // 30: gulmora.control.v1.LoadForecast
-	(*Access)(nil),              // 31: gulmora.control.v1.Access
-	(*Change)(nil),              // 32: gulmora.control.v1.Change
+	(*ReleaseEstimate)(nil),     // 25: gulmora.control.v1.ReleaseEstimate
+	(*WitnessStatus)(nil),       // 26: gulmora.control.v1.WitnessStatus
+	(*WorkerVersion)(nil),       // 27: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),              // 28: gulmora.control.v1.Binary
+	(NodeState)(0),              // 29: gulmora.control.v1.NodeState
+	(*Process)(nil),             // 30: gulmora.control.v1.Process
+	(*LoadForecast)(nil),        // 31: gulmora.control.v1.LoadForecast
+	(*Access)(nil),              // 32: gulmora.control.v1.Access
+	(*Change)(nil),              // 33: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	18, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
@@ -1649,33 +1669,34 @@ var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
 	19, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
 	19, // 14: gulmora.control.v1.Status.queued_rollout:type_name -> gulmora.control.v1.Rollout
 	24, // 15: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
-	0,  // 16: gulmora.control.v1.Status.history_state:type_name -> gulmora.control.v1.HistoryState
-	25, // 17: gulmora.control.v1.Status.witnesses:type_name -> gulmora.control.v1.WitnessStatus
-	16, // 18: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	22, // 19: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	17, // 20: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	26, // 21: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	27, // 22: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	28, // 23: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	29, // 24: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
-	30, // 25: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
-	31, // 26: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	32, // 27: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
-	1,  // 28: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
-	3,  // 29: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
-	5,  // 30: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
-	12, // 31: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
-	14, // 32: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	2,  // 33: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	4,  // 34: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	6,  // 35: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	13, // 36: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	15, // 37: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	33, // [33:38] is the sub-list for method output_type
-	28, // [28:33] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 16: gulmora.control.v1.Status.estimates:type_name -> gulmora.control.v1.ReleaseEstimate
+	0,  // 17: gulmora.control.v1.Status.history_state:type_name -> gulmora.control.v1.HistoryState
+	26, // 18: gulmora.control.v1.Status.witnesses:type_name -> gulmora.control.v1.WitnessStatus
+	16, // 19: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	22, // 20: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	17, // 21: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	27, // 22: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	28, // 23: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	29, // 24: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	30, // 25: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	31, // 26: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
+	32, // 27: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	33, // 28: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	1,  // 29: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
+	3,  // 30: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
+	5,  // 31: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
+	12, // 32: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
+	14, // 33: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
+	2,  // 34: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	4,  // 35: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	6,  // 36: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	13, // 37: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	15, // 38: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	34, // [34:39] is the sub-list for method output_type
+	29, // [29:34] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_operator_service_proto_init() }

@@ -829,6 +829,167 @@ func (x *PreparationProgress) GetRoundCount() uint32 {
 	return 0
 }
 
+// ReleaseEstimate is the planner's prediction at the present load.
+type ReleaseEstimate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The incoming or the previous version, or empty for a future release.
+	Version string `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Most engines swap to it. Otherwise they need new processes.
+	Swaps bool `protobuf:"varint,2,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	// From the end of the transfer, without a bake. Absent for the previous version.
+	Rollout *CutoverEstimate `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The rollback of that release, or the one to the previous version.
+	Rollback *CutoverEstimate `protobuf:"bytes,4,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	// All of the above, for an operator.
+	Description   string `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseEstimate) Reset() {
+	*x = ReleaseEstimate{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseEstimate) ProtoMessage() {}
+
+func (x *ReleaseEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseEstimate.ProtoReflect.Descriptor instead.
+func (*ReleaseEstimate) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReleaseEstimate) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *ReleaseEstimate) GetSwaps() bool {
+	if x != nil {
+		return x.Swaps
+	}
+	return false
+}
+
+func (x *ReleaseEstimate) GetRollout() *CutoverEstimate {
+	if x != nil {
+		return x.Rollout
+	}
+	return nil
+}
+
+func (x *ReleaseEstimate) GetRollback() *CutoverEstimate {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
+}
+
+func (x *ReleaseEstimate) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type CutoverEstimate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No plan fits the load. Only `preparation_round_count` is then set.
+	Stalls   bool                 `protobuf:"varint,1,opt,name=stalls,proto3" json:"stalls,omitempty"`
+	Duration *durationpb.Duration `protobuf:"bytes,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	// The longest wait of a request.
+	Delay     *durationpb.Duration `protobuf:"bytes,3,opt,name=delay,proto3" json:"delay,omitempty"`
+	WaveCount uint32               `protobuf:"varint,4,opt,name=wave_count,json=waveCount,proto3" json:"wave_count,omitempty"`
+	// The rounds of starts that precede the first wave, if engines sleep.
+	PreparationRoundCount uint32 `protobuf:"varint,5,opt,name=preparation_round_count,json=preparationRoundCount,proto3" json:"preparation_round_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *CutoverEstimate) Reset() {
+	*x = CutoverEstimate{}
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutoverEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutoverEstimate) ProtoMessage() {}
+
+func (x *CutoverEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutoverEstimate.ProtoReflect.Descriptor instead.
+func (*CutoverEstimate) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CutoverEstimate) GetStalls() bool {
+	if x != nil {
+		return x.Stalls
+	}
+	return false
+}
+
+func (x *CutoverEstimate) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+func (x *CutoverEstimate) GetDelay() *durationpb.Duration {
+	if x != nil {
+		return x.Delay
+	}
+	return nil
+}
+
+func (x *CutoverEstimate) GetWaveCount() uint32 {
+	if x != nil {
+		return x.WaveCount
+	}
+	return 0
+}
+
+func (x *CutoverEstimate) GetPreparationRoundCount() uint32 {
+	if x != nil {
+		return x.PreparationRoundCount
+	}
+	return 0
+}
+
 type RolloutOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Do not commit until PromoteRollout.
@@ -859,7 +1020,7 @@ type RolloutOptions struct {
 
 func (x *RolloutOptions) Reset() {
 	*x = RolloutOptions{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1032,7 @@ func (x *RolloutOptions) String() string {
 func (*RolloutOptions) ProtoMessage() {}
 
 func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[7]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1045,7 @@ func (x *RolloutOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutOptions.ProtoReflect.Descriptor instead.
 func (*RolloutOptions) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{7}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RolloutOptions) GetStageOnly() bool {
@@ -975,7 +1136,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1148,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[8]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1161,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{8}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Action) GetActor() string {
@@ -1029,7 +1190,7 @@ type SiteShare struct {
 
 func (x *SiteShare) Reset() {
 	*x = SiteShare{}
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1202,7 @@ func (x *SiteShare) String() string {
 func (*SiteShare) ProtoMessage() {}
 
 func (x *SiteShare) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[9]
+	mi := &file_gulmora_control_v1_rollout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1215,7 @@ func (x *SiteShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteShare.ProtoReflect.Descriptor instead.
 func (*SiteShare) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{9}
+	return file_gulmora_control_v1_rollout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteShare) GetSite() string {
@@ -1148,7 +1309,20 @@ const file_gulmora_control_v1_rollout_proto_rawDesc = "" +
 	"\x13PreparationProgress\x12%\n" +
 	"\x0eprepared_share\x18\x01 \x01(\x01R\rpreparedShare\x12\x1f\n" +
 	"\vround_count\x18\x02 \x01(\rR\n" +
-	"roundCount\"\xce\x03\n" +
+	"roundCount\"\xe3\x01\n" +
+	"\x0fReleaseEstimate\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
+	"\x05swaps\x18\x02 \x01(\bR\x05swaps\x12=\n" +
+	"\arollout\x18\x03 \x01(\v2#.gulmora.control.v1.CutoverEstimateR\arollout\x12?\n" +
+	"\brollback\x18\x04 \x01(\v2#.gulmora.control.v1.CutoverEstimateR\brollback\x12 \n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xe8\x01\n" +
+	"\x0fCutoverEstimate\x12\x16\n" +
+	"\x06stalls\x18\x01 \x01(\bR\x06stalls\x125\n" +
+	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\x12/\n" +
+	"\x05delay\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12\x1d\n" +
+	"\n" +
+	"wave_count\x18\x04 \x01(\rR\twaveCount\x126\n" +
+	"\x17preparation_round_count\x18\x05 \x01(\rR\x15preparationRoundCount\"\xce\x03\n" +
 	"\x0eRolloutOptions\x12\x1d\n" +
 	"\n" +
 	"stage_only\x18\x01 \x01(\bR\tstageOnly\x12\x16\n" +
@@ -1196,7 +1370,7 @@ func file_gulmora_control_v1_rollout_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_rollout_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_gulmora_control_v1_rollout_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(RolloutKind)(0),              // 0: gulmora.control.v1.RolloutKind
 	(RolloutState)(0),             // 1: gulmora.control.v1.RolloutState
@@ -1207,46 +1381,52 @@ var file_gulmora_control_v1_rollout_proto_goTypes = []any{
 	(*StagingProgress)(nil),       // 6: gulmora.control.v1.StagingProgress
 	(*WaveProgress)(nil),          // 7: gulmora.control.v1.WaveProgress
 	(*PreparationProgress)(nil),   // 8: gulmora.control.v1.PreparationProgress
-	(*RolloutOptions)(nil),        // 9: gulmora.control.v1.RolloutOptions
-	(*Action)(nil),                // 10: gulmora.control.v1.Action
-	(*SiteShare)(nil),             // 11: gulmora.control.v1.SiteShare
-	(*BakeEvidence)(nil),          // 12: gulmora.control.v1.BakeEvidence
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*ReleaseEstimate)(nil),       // 9: gulmora.control.v1.ReleaseEstimate
+	(*CutoverEstimate)(nil),       // 10: gulmora.control.v1.CutoverEstimate
+	(*RolloutOptions)(nil),        // 11: gulmora.control.v1.RolloutOptions
+	(*Action)(nil),                // 12: gulmora.control.v1.Action
+	(*SiteShare)(nil),             // 13: gulmora.control.v1.SiteShare
+	(*BakeEvidence)(nil),          // 14: gulmora.control.v1.BakeEvidence
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 }
 var file_gulmora_control_v1_rollout_proto_depIdxs = []int32{
 	0,  // 0: gulmora.control.v1.Rollout.kind:type_name -> gulmora.control.v1.RolloutKind
 	1,  // 1: gulmora.control.v1.Rollout.state:type_name -> gulmora.control.v1.RolloutState
-	9,  // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
-	10, // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
-	10, // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
-	10, // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
-	10, // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
-	11, // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
+	11, // 2: gulmora.control.v1.Rollout.options:type_name -> gulmora.control.v1.RolloutOptions
+	12, // 3: gulmora.control.v1.Rollout.started:type_name -> gulmora.control.v1.Action
+	12, // 4: gulmora.control.v1.Rollout.promoted:type_name -> gulmora.control.v1.Action
+	12, // 5: gulmora.control.v1.Rollout.committed:type_name -> gulmora.control.v1.Action
+	12, // 6: gulmora.control.v1.Rollout.ended:type_name -> gulmora.control.v1.Action
+	13, // 7: gulmora.control.v1.Rollout.shares:type_name -> gulmora.control.v1.SiteShare
 	7,  // 8: gulmora.control.v1.Rollout.progress:type_name -> gulmora.control.v1.WaveProgress
-	10, // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
-	10, // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
-	12, // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
+	12, // 9: gulmora.control.v1.Rollout.bake_started:type_name -> gulmora.control.v1.Action
+	12, // 10: gulmora.control.v1.Rollout.bake_passed:type_name -> gulmora.control.v1.Action
+	14, // 11: gulmora.control.v1.Rollout.bake_evidence:type_name -> gulmora.control.v1.BakeEvidence
 	6,  // 12: gulmora.control.v1.Rollout.staging:type_name -> gulmora.control.v1.StagingProgress
-	10, // 13: gulmora.control.v1.Rollout.paused:type_name -> gulmora.control.v1.Action
+	12, // 13: gulmora.control.v1.Rollout.paused:type_name -> gulmora.control.v1.Action
 	4,  // 14: gulmora.control.v1.Rollout.waves:type_name -> gulmora.control.v1.Wave
-	13, // 15: gulmora.control.v1.Rollout.bake_time_left:type_name -> google.protobuf.Duration
+	15, // 15: gulmora.control.v1.Rollout.bake_time_left:type_name -> google.protobuf.Duration
 	3,  // 16: gulmora.control.v1.Rollout.upload:type_name -> gulmora.control.v1.Upload
-	14, // 17: gulmora.control.v1.Wave.committed_at:type_name -> google.protobuf.Timestamp
-	14, // 18: gulmora.control.v1.Wave.activated_at:type_name -> google.protobuf.Timestamp
+	16, // 17: gulmora.control.v1.Wave.committed_at:type_name -> google.protobuf.Timestamp
+	16, // 18: gulmora.control.v1.Wave.activated_at:type_name -> google.protobuf.Timestamp
 	5,  // 19: gulmora.control.v1.Wave.lagging:type_name -> gulmora.control.v1.LaggingCohorts
-	13, // 20: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
-	13, // 21: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
+	15, // 20: gulmora.control.v1.StagingProgress.time_left:type_name -> google.protobuf.Duration
+	15, // 21: gulmora.control.v1.WaveProgress.time_left:type_name -> google.protobuf.Duration
 	8,  // 22: gulmora.control.v1.WaveProgress.preparation:type_name -> gulmora.control.v1.PreparationProgress
-	13, // 23: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
-	13, // 24: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
-	13, // 25: gulmora.control.v1.RolloutOptions.max_delay:type_name -> google.protobuf.Duration
-	14, // 26: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 23: gulmora.control.v1.ReleaseEstimate.rollout:type_name -> gulmora.control.v1.CutoverEstimate
+	10, // 24: gulmora.control.v1.ReleaseEstimate.rollback:type_name -> gulmora.control.v1.CutoverEstimate
+	15, // 25: gulmora.control.v1.CutoverEstimate.duration:type_name -> google.protobuf.Duration
+	15, // 26: gulmora.control.v1.CutoverEstimate.delay:type_name -> google.protobuf.Duration
+	15, // 27: gulmora.control.v1.RolloutOptions.deadline:type_name -> google.protobuf.Duration
+	15, // 28: gulmora.control.v1.RolloutOptions.bake:type_name -> google.protobuf.Duration
+	15, // 29: gulmora.control.v1.RolloutOptions.max_delay:type_name -> google.protobuf.Duration
+	16, // 30: gulmora.control.v1.Action.time:type_name -> google.protobuf.Timestamp
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_rollout_proto_init() }
@@ -1255,14 +1435,14 @@ func file_gulmora_control_v1_rollout_proto_init() {
 		return
 	}
 	file_gulmora_control_v1_bake_proto_init()
-	file_gulmora_control_v1_rollout_proto_msgTypes[7].OneofWrappers = []any{}
+	file_gulmora_control_v1_rollout_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_rollout_proto_rawDesc), len(file_gulmora_control_v1_rollout_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

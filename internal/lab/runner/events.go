@@ -58,7 +58,7 @@ func (l *eventLog) notifyWaiters() {
 // isPrecluded reports whether trigger waits for an event that an active rollout cannot have.
 func (l *eventLog) isPrecluded(trigger scenario.Trigger) bool {
 	_, isActive := l.times[scenario.Trigger{Step: trigger.Step, Event: scenario.EventActive}]
-	earlierEvents := []scenario.Event{scenario.EventStalled, scenario.EventAborted, scenario.EventWave, scenario.EventBaking}
+	earlierEvents := []scenario.Event{scenario.EventStalled, scenario.EventPromotable, scenario.EventAborted, scenario.EventWave, scenario.EventBaking}
 	return isActive && slices.Contains(earlierEvents, trigger.Event)
 }
 

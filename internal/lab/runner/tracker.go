@@ -93,6 +93,9 @@ func (t *rolloutTracker) observeRollout(rollout *controlv1.Rollout) {
 	if rollout.GetEpoch() != 0 {
 		t.observeWaves(rollout)
 	}
+	if rollout.GetStaged() && t.recordEvent(scenario.EventPromotable, time.Now()) {
+		t.run.markEvent(t.step, "promotable")
+	}
 	t.result.Outcome, t.result.Reason = report.Outcome(controlapi.FormatEnum(rollout.GetState())), rollout.GetReason()
 	event := scenario.Event(t.result.Outcome)
 	if event == scenario.EventAborted && rollout.GetEpoch() != 0 {

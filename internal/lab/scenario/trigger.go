@@ -19,6 +19,7 @@ const (
 	EventEnd        Event = "end"
 	EventStaged     Event = "staged"     // the workers hold a given share of the bytes
 	EventStalled    Event = "stalled"    // the rollout reports a stall
+	EventPromotable Event = "promotable" // a stage-only rollout waits for its promotion
 	EventProposed   Event = "proposed"   // the leader proposes the commit entry
 	EventCommitted  Event = "committed"  // the commit entry has applied
 	EventReleasing  Event = "releasing"  // the leader proposes early activation
@@ -31,7 +32,7 @@ const (
 )
 
 var events = []Event{
-	EventStart, EventEnd, EventStaged, EventStalled, EventProposed,
+	EventStart, EventEnd, EventStaged, EventStalled, EventPromotable, EventProposed,
 	EventCommitted, EventReleasing, EventWave, EventMoved, EventBaking, EventActive, EventAborted, EventReplicated,
 }
 
