@@ -202,6 +202,16 @@ Measured in virtual time, with 5 sites, 5 control nodes, round trips of 80-250 m
 | Healthy cutover, from the commit until every router serves, mean; without and with witnesses | 1.17 s | 1.20 s |
 | A router dies as the commit is proposed; without and with site leases | The fence, 10 s (calculated) | Median 3.3 s, maximum 5.3 s |
 
+The default TTL stays 10 s. The same fleet ran 20 seeds for each TTL. In the first column a site's routers die just after the commit. In the others the leader crashes, and 5% of messages are lost, 5% delayed and 5% duplicated for 30 s.
+
+| TTL | Cutover with a dead site | Refusals of each router, with witnesses | Without witnesses | Times that a router fell back on an extension |
+| --- | --- | --- | --- | --- |
+| 10 s | 10.0 s | 0 | 0 | 2 |
+| 5 s | 5.0 s | 0 | 0.37 s | 20 |
+| 3 s | 3.0 s | 0 | 1.6 s | 47 |
+
+With witnesses, 5 s halves the wait for a dead site and refuses nothing. But a fleet of two sites, or one in mid-upgrade, would refuse at each failover, and each extension can delay the next early activation.
+
 The simulation found no break of promise 2 in the protocol as modelled. It found one stall that no model covers. During an outage, a site moves its workers off a version
 that has no cohort left. The returning leader still had them assigned to it, took them for reloading, and started no further reload. It now follows such a worker's report.
 

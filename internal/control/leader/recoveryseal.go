@@ -41,7 +41,8 @@ func (l *leader) findRecoveryPromise(router string) (endsAt clock.Instant, hasRe
 // updateRecoverySeal discards the seal if a router's record has registered another router.
 func (l *leader) updateRecoverySeal() {
 	routers, known := l.listRegisteredRouters(), &l.records.seal
-	if known.isComplete && !slices.ContainsFunc(routers, func(router string) bool { return !slices.Contains(known.routers, router) }) {
+	isUnsealed := func(router string) bool { return !slices.Contains(known.routers, router) }
+	if known.isComplete && (slices.Equal(routers, known.routers) || !slices.ContainsFunc(routers, isUnsealed)) {
 		return
 	}
 	*known = recoverySeal{isComplete: true, routers: routers}
