@@ -139,7 +139,7 @@ func printRefusals(output io.Writer, sites []*controlv1.SiteStatus) error {
 func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {
 	for _, line := range []string{
 		describeRolledBack(status), describeRollout(status.Rollout), describeProgress(status.Rollout), describeEvidence(status.Rollout),
-		describeQueued(status), status.Swaps.GetDescription(),
+		describeQueued(status), status.Swaps.GetDescription(), describeEstimates(status.Estimates),
 	} {
 		if line != "" {
 			fmt.Fprintln(output, line)

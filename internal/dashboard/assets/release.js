@@ -58,7 +58,7 @@ export function renderRelease(status) {
   const queued = status.queued_rollout ? { Queued: status.queued_rollout.version } : {};
   updateFigures("rollout", rollout ? { [`Latest ${rollout.kind}`]: `to ${rollout.version}`, State: describeState(rollout, rollout.state === "active"), ...describeProgress(rollout), ...queued } : {});
   updateContent("rollout-reason", rollout ? rollout.reason : "No rollout has started.");
-  updateContent("swaps", ...[status.swaps, ...(status.estimates ?? [])].filter((item) => item?.description).map((item) => `${item.description} `));
+  updateContent("swaps", [status.swaps, ...(status.estimates ?? [])].map((item) => item?.description ?? "").join(" ").trim());
 }
 
 export function renderHistory({ status, history, omitted_rollout_count: omittedCount }) {

@@ -55,7 +55,7 @@ func (r *Reader) GetOverview(ctx context.Context) (*controlv1.Status, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(r.waitForDiagnosis(ctx)) }()
-	status, err := r.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true})
+	status, err := r.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true, IncludeEstimates: true})
 	if err != nil {
 		if diagnosis, isDiagnosed := errors.AsType[NoLeaderError](context.Cause(ctx)); isDiagnosed {
 			return nil, diagnosis
