@@ -45,7 +45,7 @@ A cache that the test adds to vLLM fails the swap. The same check runs at each s
 | Handlers take no further keywords | Fixed earlier. Stand-in. |
 | The Rust front end bypasses the plugin | Not supported. The test at each start reports it, and `engine check` prints that. |
 | Grammars need 0.10.2 | Fixed without a reasoning parser: `_create_grammar` and `structured_outputs`. Stand-in. With one it is reported, because the end of reasoning is now state that the handler passes in, and a wrong guess gives invalid output. |
-| Experts are in `FusedMoE` | Fixed for any module with `w13_weight`. Padding follows each projection, so only each projection's first value is NaN, and the rest is zero. Stand-in. A model without `LinearBase` is reported. |
+| Experts are in `FusedMoE` | Fixed for any module with `w13_weight`. Padding follows each projection, so only each projection's first value is NaN, and the rest is zero. Stand-in, and one run on 0.10.2 with a missing up projection. A model without `LinearBase` is reported. |
 | The draft model is `drafter` | Fixed earlier: the configuration decides, and such an engine does not swap. |
 | NaN reveals a missing part | A layerwise reload allocates each layer with `empty_strided`. The reference's load finds the missing tensor. The padding would have differed from a start's and banned the scope, so the reload now allocates zeros. Not tested. |
 | NaN search and fill work on FP8 and FP4 | Fixed earlier. |
@@ -56,7 +56,7 @@ A cache that the test adds to vLLM fails the swap. The same check runs at each s
 | A client's `chat_template` is rendered | Fixed earlier: routers refuse it. |
 | llama.cpp maps no tensor | Fixed earlier with `LLAMA_ARG_LAZY_MODE=off`. |
 | SGLang reports no token IDs | It does for completions only, and no test could check a continuation, so its streams still do not resume. |
-| The first stop sequence in the request applies (not in the study) | Later versions take the one that ends first. The plugin uses vLLM's own detokenizer. Without the plugin, a resumed stream can stop at another of two sequences that one token completes. Open. |
+| The first stop sequence in the request applies (not in the study) | Later versions take the one that ends first. The plugin uses vLLM's own detokenizer. Without the plugin, a stream with several stop sequences now resumes only on 0.10.2. |
 
 The replay's other internals were unchanged: the detokenizer, `get_tokenizer`, the loader's two functions and `reload_weights`. Each new field of `SamplingParams` must have its default, which new fields do.
 
@@ -76,4 +76,4 @@ The cost is 19 passes over the weights at a CPU's 9 GB/s, which a GPU makes in w
 
 ## Pinned copies
 
-The comparison of loaders on a GPU did not run, because no machine was available in GPU_TRIES attempts. So the swap still uses vLLM's `reload_weights`, for which others report about 17 s at 140 GB, and 4 s remains checkpoint-engine's figure.
+The comparison of loaders on a GPU did not run, because no machine was available in four attempts. So the swap still uses vLLM's `reload_weights`, for which others report about 17 s at 140 GB, and 4 s remains checkpoint-engine's figure.

@@ -40,6 +40,9 @@ func TestOnlyExactContinuationsAreAttempted(t *testing.T) {
 		attempt := &call{client: &client{model: modelEntry{Owner: "vllm"}, defaults: serverDefaults{allowsContinuation: true}}, request: newStreamedChat(body)}
 		require.Equal(t, isResumable, attempt.selectDialect(parseClientBody([]byte(body))) != nil, body)
 	}
+	later := &call{client: &client{model: modelEntry{Owner: "vllm"}, defaults: serverDefaults{allowsContinuation: true, hasUnknownStopOrder: true}}, request: newStreamedChat("{}")}
+	require.NotNil(t, later.selectDialect(parseClientBody([]byte(`{"prompt":"a","stop":["a"]}`))))
+	require.Nil(t, later.selectDialect(parseClientBody([]byte(`{"prompt":"a","stop":["a","b"]}`))))
 	request := newStreamedChat("{}")
 	request.IsResumption = true
 	outputs, end := runStream(t, newMockClient(t, newFixedResponse(200, wholeStream)), request)

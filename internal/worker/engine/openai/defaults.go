@@ -33,6 +33,8 @@ type serverDefaults struct {
 	allowsContinuation bool
 	// forbidsChatContinuation means that one of those applies to chats alone.
 	forbidsChatContinuation bool
+	// hasUnknownStopOrder means that vLLM may not have dialect.prefersListedStopOrder.
+	hasUnknownStopOrder bool
 	// prefillRoundsDifferently means that llama-server's logprobs depend on whether it has prefilled or decoded the earlier tokens.
 	prefillRoundsDifferently bool
 	// keepsPromptAtShift means that llama-server's n_keep is the length of the prompt, of which a continuation's has the response too.
@@ -150,6 +152,15 @@ func (s *server) inspectReasoningParser() {
 	if !s.plugin.replays && (reasoningParserPattern.MatchString(s.config.joinTemplates()) || s.process.output.hasLoggedReasoningParser()) {
 		s.defaults.forbidsChatContinuation = true
 	}
+}
+
+// listedStopOrderVersion is the vLLM that is known to have dialect.prefersListedStopOrder. Later ones apply the sequence that ends first.
+const listedStopOrderVersion = "0.10.2"
+
+func (s *server) inspectStopOrder(ctx context.Context) {
+	response, _ := queryPath(ctx, s.endpoint, "/version") // A failure has no version.
+	version, _, _ := strings.Cut(gjson.GetBytes(response, "version").Str, "+")
+	s.defaults.hasUnknownStopOrder = version != listedStopOrderVersion
 }
 
 // isGreedy reports whether the engine always selects the most probable token for body.

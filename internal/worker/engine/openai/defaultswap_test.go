@@ -66,6 +66,7 @@ func TestVLLMSwapsItsTemplateAndDefaultsAsAStartReadsThem(t *testing.T) {
 	expectedFixed := describeDefaults(t, fresh)
 	require.Contains(t, expectedFixed, `"finish_reason":"stop"`)
 	require.EqualValues(t, 90, fresh.defaults.chatMaxTokens)
+	require.False(t, fresh.defaults.hasUnknownStopOrder)
 	fresh.Close()
 	started := loadInstance(t, adapter, original)
 	t.Cleanup(started.server.Close)

@@ -100,7 +100,7 @@ func (c *call) selectDialect(body clientBody) *dialect {
 	if c.samplesWithSeed(body) || c.defaults.forbidsChatContinuation && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS {
 		return nil
 	}
-	if stop := body.members["stop"]; stop.IsArray() && stop.Get("#").Int() > maxStopCount {
+	if stop := body.members["stop"]; stop.IsArray() && (stop.Get("#").Int() > maxStopCount || c.defaults.hasUnknownStopOrder && stop.Get("1").Exists()) {
 		return nil
 	}
 	if selected.needsStopArray && c.request.Endpoint == workerv1.Endpoint_ENDPOINT_COMPLETIONS && body.members["stop"].Type == gjson.String {

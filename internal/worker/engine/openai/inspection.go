@@ -52,6 +52,7 @@ func (s *server) inspectDefaults(ctx context.Context) {
 		s.inspectTemplate(ctx)
 	case vllmOwner:
 		s.inspectReasoningParser()
+		s.inspectStopOrder(ctx)
 	}
 }
 

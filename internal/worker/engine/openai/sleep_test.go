@@ -34,6 +34,16 @@ func TestOnlyCommandsThatKeepTheirWeightsCanSleep(t *testing.T) {
 	}
 }
 
+// The mock fails on vLLM's argument.
+func TestReferenceStartsWithoutSleepMode(t *testing.T) {
+	adapter, weights := newTestEngine(t, mockserver.GetCommand(vllmSleepArgument)...), stageMockModel(t, "a")
+	_, err := adapter.Load(t.Context(), weights)
+	require.ErrorContains(t, err, "enable-sleep-mode")
+	started, err := adapter.StartReference(t.Context(), weights)
+	require.NoError(t, err)
+	started.Close()
+}
+
 func newSGLangEngine(t *testing.T, flags ...string) *Engine {
 	directory := t.TempDir()
 	require.NoError(t, mockserver.WriteNVIDIASMI(directory))
