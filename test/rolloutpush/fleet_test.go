@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
@@ -39,7 +40,10 @@ type fleet struct {
 	controls []core.Member
 	nodes    map[core.NodeName]*node.Node
 	stops    map[core.NodeName]func()
+	disks    map[core.NodeName]*volatileDisk
 	operator *client.Client
+	// initialEpoch is the epoch before the rollout that requireCommit waits for.
+	initialEpoch uint64
 	// operatorSite is where startPush runs request.
 	operatorSite core.SiteName
 	request      push.Request
@@ -48,6 +52,7 @@ type fleet struct {
 // startFleet adds three control nodes in site east to members, which need no address or slots. The fleet has no version.
 func startFleet(t *testing.T, nodes *nodetest.Fleet, members ...core.Member) *fleet {
 	f := &fleet{Fleet: nodes, t: t, nodes: map[core.NodeName]*node.Node{}, stops: map[core.NodeName]func(){}, operatorSite: nodetest.ClientSite}
+	f.disks = map[core.NodeName]*volatileDisk{}
 	for _, name := range []core.NodeName{"control1", "control2", "control3"} {
 		members = append(members, core.Member{Name: name, Role: core.RoleControl, Site: "east"})
 	}
@@ -64,11 +69,17 @@ func startFleet(t *testing.T, nodes *nodetest.Fleet, members ...core.Member) *fl
 		if member.Role == core.RoleControl {
 			require.NoError(t, control.Bootstrap(self.Config.DataDir, member.Name, members))
 		}
-		f.stops[member.Name] = nodetest.Start(t, func(ctx context.Context) error { return runRole(ctx, self) })
+		f.startNode(self)
 	}
 	f.operator = client.New(f.NewOperatorDialer(), f.controls)
 	f.waitForStatus("the cluster version is 6", func(status *controlv1.Status) bool { return status.GetClusterVersion() >= core.ClusterVersion6 })
 	return f
+}
+
+func (f *fleet) startNode(self *node.Node) {
+	name, fileSystem := self.Identity.Name, newVolatileDisk()
+	f.nodes[name], f.disks[name] = self, fileSystem
+	f.stops[name] = nodetest.Start(f.t, func(ctx context.Context) error { return runRole(ctx, self, fileSystem) })
 }
 
 func generateModel(t *testing.T, options synthetic.Options) (directory string) {
@@ -77,16 +88,17 @@ func generateModel(t *testing.T, options synthetic.Options) (directory string) {
 	return directory
 }
 
-func runRole(ctx context.Context, self *node.Node) error {
+func runRole(ctx context.Context, self *node.Node, fileSystem disk.FS) error {
 	switch self.Identity.Role {
 	case core.RoleControl:
 		return control.Run(ctx, self, control.DefaultConfig(), control.Dependencies{})
 	case core.RoleOrigin:
-		return origin.Run(ctx, self, origin.DefaultConfig(), origin.Dependencies{})
+		return origin.Run(ctx, self, origin.DefaultConfig(), origin.Dependencies{FS: fileSystem})
 	case core.RoleWorker:
 		config := worker.DefaultConfig()
 		config.SlotCount, config.Engine.Type = slotCount, worker.EngineFake
-		return worker.Run(ctx, self, config, worker.Dependencies{})
+		config.Engine.Fake.SwapDelay = new(time.Second) // A worker whose engine can swap keeps its copies in memory.
+		return worker.Run(ctx, self, config, worker.Dependencies{FS: fileSystem})
 	default:
 		listener, err := self.Network.Listen(nodetest.GetHost(self).GetAddress(8000))
 		if err != nil {
@@ -139,7 +151,7 @@ func (f *fleet) startPush() runningPush {
 // requireCommit checks that the rollout commits, and only with two durable copies.
 func (f *fleet) requireCommit(running runningPush) {
 	f.t.Helper()
-	f.waitForStatus("the commit", func(status *controlv1.Status) bool { return status.GetEpoch() > 0 })
+	f.waitForStatus("the commit", func(status *controlv1.Status) bool { return status.GetEpoch() > f.initialEpoch })
 	reports, err := push.NewClient(f.operator).ListCopies(f.t.Context())
 	require.NoError(f.t, err)
 	state, err := f.operator.GetLatestDesiredState(f.t.Context())
