@@ -46,7 +46,7 @@ func startObjectServer(t testing.TB) objectServer {
 	directory := t.TempDir()
 	arguments := []string{
 		"server", "-s3", "-ip=127.0.0.1", "-dir=" + directory, "-master.telemetry=false", "-master.peers=none", "-s3.port.iceberg=0",
-		"-master.volumeSizeLimitMB=64", "-volume.max=512", "-volume.minFreeSpace=0",
+		"-master.volumeSizeLimitMB=2048", "-volume.max=32", "-volume.minFreeSpace=0",
 		"-filer.localSocket=" + filepath.Join(directory, "filer.sock"), "-s3.localSocket=" + filepath.Join(directory, "s3.sock"),
 	}
 	for i, service := range services {
