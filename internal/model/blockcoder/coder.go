@@ -2,7 +2,7 @@
 //
 // Coding is agreed on each hop. A receiver names the versions that it can use as a
 // base. A sender forwards the coded block that it received if that fits, and may
-// otherwise encode one. A block enters the cache, from which it is forwarded, only
+// otherwise encode one. A block enters the cache or a log, from which it is forwarded, only
 // after its decoded bytes have matched the manifest. A plain block is always a
 // valid answer, so every failure here costs only bytes.
 package blockcoder
@@ -76,13 +76,15 @@ func New(versions *store.Store, options Options) *Coder {
 	planners, _ := lru.New[planKey, *planner](maxPlannerCount)
 	rejected, _ := lru.New[cacheKey, struct{}](maxRejectedCount)
 	factory := promauto.With(options.Metrics)
-	return &Coder{
+	c := &Coder{
 		options: options, store: versions, cache: &cache{store: versions, maxBytes: options.CacheBytes},
 		planners: planners, rejected: rejected, memoryBytes: int64(heapbudget.ReadMemoryCap()),
 		encoderSlots: make(chan struct{}, GetConcurrency()), uncachedBytes: semaphore.NewWeighted(maxUncachedBytes),
 		encodedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "gulmora_codec_encoded_bytes_total", Help: "Raw bytes of the blocks that this node has encoded."}),
 		decodedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "gulmora_codec_decoded_bytes_total", Help: "Raw bytes of the blocks that this node has decoded and stored."}),
 	}
+	versions.SetCodedBlockHandler(c.cacheLoggedBlock)
+	return c
 }
 
 // Run frees the disk space and memory of finished transfers, until ctx ends.

@@ -3,7 +3,9 @@ package blockcoder
 import (
 	"errors"
 	"fmt"
+	"io"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/codec"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -28,10 +30,13 @@ func (c *Coder) StoreBlock(target *store.Version, index int, base *store.Version
 	if err == nil {
 		block := target.Manifest().Algorithm().HashBlock(data)
 		if target.Manifest().MatchesHashedBlock(index, block) {
+			c.decodedBytes.Add(float64(len(data)))
+			if isLogged := c.store.LogBlock(target, index, block, base, coded); isLogged {
+				return nil
+			}
 			// A peer may request the block as soon as it is written.
 			c.cache.addBlock(newCacheKey(target, getDigest(base), index), coded)
-			c.decodedBytes.Add(float64(len(data)))
-			return c.store.WriteDecodedBlock(target, index, block, base, coded)
+			return target.WriteHashedBlock(index, block)
 		}
 	}
 	if base != nil {
@@ -40,6 +45,15 @@ func (c *Coder) StoreBlock(target *store.Version, index int, base *store.Version
 		}
 	}
 	return fmt.Errorf("coded block %d: %w", index, errors.Join(store.ErrCorrupt, err))
+}
+
+// cacheLoggedBlock keeps a block's coded form for a rollout that follows the removal of its log.
+func (c *Coder) cacheLoggedBlock(target *store.Version, index int, base core.Digest, coded *io.SectionReader) {
+	buffer := c.buffers.GetBuffer(int(coded.Size()))
+	defer c.buffers.PutBuffer(buffer)
+	if _, err := io.ReadFull(coded, buffer); err == nil {
+		c.cache.addBlock(newCacheKey(target, base, index), buffer)
+	}
 }
 
 // verifyBase hashes the blocks of base that coded refers to. A corrupt one becomes

@@ -29,19 +29,21 @@ func (c *Coder) SendBlock(target *store.Version, index int, receiver Receiver, s
 		return ErrNotCoded
 	}
 	for _, candidate := range receiver.Bases {
-		if coded := c.cache.findBlock(newCacheKey(target, candidate, index)); coded != nil {
-			return send(candidate, coded)
+		if isFound, err := c.sendStoredBlock(target, index, candidate, send); isFound {
+			return err
 		}
 	}
 	var encoder *codec.Encoder
 	if receiver.MayEncode {
 		encoder, base = c.selectEncoder(target, index, receiver.Bases)
 	}
-	key := newCacheKey(target, base, index)
-	coded, isCached := c.cache.findBlock(key), true
-	if coded == nil && encoder != nil {
-		coded, isCached = c.encodeBlock(encoder, target, key)
+	if isFound, err := c.sendStoredBlock(target, index, base, send); isFound {
+		return err
 	}
+	if encoder == nil {
+		return ErrNotCoded
+	}
+	coded, isCached := c.encodeBlock(encoder, target, newCacheKey(target, base, index))
 	if coded == nil {
 		return ErrNotCoded
 	}
@@ -49,6 +51,17 @@ func (c *Coder) SendBlock(target *store.Version, index int, receiver Receiver, s
 		defer c.uncachedBytes.Release(coded.Size())
 	}
 	return send(base, coded)
+}
+
+// sendStoredBlock looks in the log first, because a block enters the cache before it leaves the log.
+func (c *Coder) sendStoredBlock(target *store.Version, index int, base core.Digest, send func(core.Digest, *io.SectionReader) error) (isFound bool, err error) {
+	sendCoded := func(coded *io.SectionReader) { isFound, err = true, send(base, coded) }
+	if target.UseLoggedBlock(index, base, sendCoded); !isFound {
+		if coded := c.cache.findBlock(newCacheKey(target, base, index)); coded != nil {
+			sendCoded(coded)
+		}
+	}
+	return isFound, err
 }
 
 func (c *Coder) selectEncoder(target *store.Version, index int, bases []core.Digest) (_ *codec.Encoder, base core.Digest) {

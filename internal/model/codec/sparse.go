@@ -10,6 +10,18 @@ import (
 // compareLength is the number of bytes that one comparison can skip.
 const compareLength = 32
 
+const wordLength = 8
+
+// loadWord returns the first bytes of data as a little-endian number, padded with zeros.
+func loadWord(data []byte) uint64 {
+	if len(data) >= wordLength {
+		return binary.LittleEndian.Uint64(data)
+	}
+	var padded [wordLength]byte
+	copy(padded[:], data)
+	return binary.LittleEndian.Uint64(padded[:])
+}
+
 // appendChanges appends, for each byte of data that differs from base, a varint
 // count of the equal bytes before it, and the byte. It stops with isComplete
 // false once output is longer than maxLength.
@@ -20,14 +32,14 @@ func appendChanges(output, data, base []byte, maxLength int) (result []byte, isC
 		if bytes.Equal(data[start:end], base[start:end]) {
 			continue
 		}
-		var changed uint32
-		for i := start; i < end; i++ {
-			changed |= (uint32(data[i]^base[i]) + 0xff) >> 8 << ((i - start) % compareLength)
-		}
-		for ; changed != 0; changed &= changed - 1 {
-			i := start + bits.TrailingZeros32(changed)
-			output = append(binary.AppendUvarint(output, uint64(i-runStart)), data[i])
-			runStart = i + 1
+		for word := start; word < end; word += wordLength {
+			changed := loadWord(data[word:end]) ^ loadWord(base[word:end])
+			for changed != 0 {
+				position := bits.TrailingZeros64(changed) / 8
+				changed &^= 0xff << (8 * position)
+				output = append(binary.AppendUvarint(output, uint64(word+position-runStart)), data[word+position])
+				runStart = word + position + 1
+			}
 		}
 	}
 	return output, len(output) <= maxLength

@@ -25,7 +25,7 @@ const (
 	minPreferredBlockCount = 1 << 12
 	maxPreferredBlockCount = 1 << 18
 
-	maxHashConcurrency = 16
+	maxHashConcurrency = 32
 )
 
 // Options are the parameters of a new manifest. The zero value is the default.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,22 +26,34 @@ const (
 // a log, from which they are decoded into the files only after the version is complete.
 func (s *Store) EnableCodedLogs(isPermitted func() bool) { s.canLogBlocks = isPermitted }
 
-// WriteDecodedBlock is WriteHashedBlock for a block that the caller has decoded from coded and base. base may be nil.
-func (s *Store) WriteDecodedBlock(v *Version, index int, block manifest.HashedBlock, base *Version, coded []byte) error {
-	isLoggable := s.canLogBlocks() && float64(len(coded)) <= maxLoggedShare*float64(len(block.Bytes())) &&
-		checkBlockIndex(v.manifest, index) == nil && v.manifest.MatchesHashedBlock(index, block) && v.canLogBlock(index)
-	if isLoggable && s.logBlock(v, index, base, coded) && v.markLogged(index) {
-		return nil
-	}
-	return v.WriteHashedBlock(index, block)
+// SetCodedBlockHandler must precede the first call of Stage. handle receives each block that is about to leave a log.
+func (s *Store) SetCodedBlockHandler(handle func(v *Version, index int, base core.Digest, coded *io.SectionReader)) {
+	s.handleCodedBlock = handle
 }
 
-func (s *Store) logBlock(v *Version, index int, base *Version, coded []byte) (isLogged bool) {
+// LogBlock stores a block that the caller has decoded from coded and base, which may be nil. If it reports false, the caller writes the block.
+func (s *Store) LogBlock(v *Version, index int, block manifest.HashedBlock, base *Version, coded []byte) (isLogged bool) {
+	isLoggable := s.canLogBlocks() && float64(len(coded)) <= maxLoggedShare*float64(len(block.Bytes())) &&
+		checkBlockIndex(v.manifest, index) == nil && v.manifest.MatchesHashedBlock(index, block) && v.canLogBlock(index)
+	return isLoggable && s.appendToLog(v, index, base, coded) && v.markLogged(index)
+}
+
+// UseLoggedBlock calls use with the coded form of a block, if the log has it, coded against base or, for a zero base, against none.
+func (v *Version) UseLoggedBlock(index int, base core.Digest, use func(coded *io.SectionReader)) {
+	if v.codedLog.hasBase(base) && v.IsLogged(index) {
+		_ = v.codedLog.useRecord(index, func(_ core.Digest, coded *io.SectionReader) error { // The write-back finds a record that is lost.
+			use(coded)
+			return nil
+		})
+	}
+}
+
+func (s *Store) appendToLog(v *Version, index int, base *Version, coded []byte) (isLogged bool) {
 	var baseDigest core.Digest
 	if base != nil {
 		baseDigest = base.manifest.Digest()
 	}
-	isLogged, err := v.codedLog.appendBlock(index, baseDigest, coded, func() {
+	err := v.codedLog.createIfAbsent(func() {
 		spareBytes, err := s.GetSpareBytes()
 		s.baseMutex.Lock()
 		defer s.baseMutex.Unlock()
@@ -50,6 +63,9 @@ func (s *Store) logBlock(v *Version, index int, base *Version, coded []byte) (is
 			v.codedLog.base.Store(&baseDigest)
 		}
 	})
+	if err == nil {
+		isLogged, err = v.codedLog.appendBlock(index, baseDigest, coded)
+	}
 	if err != nil {
 		_ = v.faults.recordWriteError(err) // The block's file is tried next.
 		v.discardLog()
@@ -137,6 +153,9 @@ func (v *Version) writeBackLoggedBlocks(blocks manifest.BlockRange, buffer []byt
 		}
 		if err != nil {
 			return err
+		}
+		if base := v.codedLog.base.Load(); base != nil {
+			v.UseLoggedBlock(index, *base, func(coded *io.SectionReader) { v.handleCodedBlock(index, *base, coded) })
 		}
 		written = append(written, index)
 	}

@@ -61,7 +61,10 @@ func (r codedRelease) writeBlock(t *testing.T, s *store.Store, index int) error 
 	coded, err := r.encoder.EncodeBlock(nil, r.target.LocateBlock(index), data)
 	require.NoError(t, err)
 	require.Less(t, len(coded), len(data)/2)
-	return s.WriteDecodedBlock(version, index, r.target.Algorithm().HashBlock(data), base, coded)
+	if isLogged := s.LogBlock(version, index, r.target.Algorithm().HashBlock(data), base, coded); isLogged {
+		return nil
+	}
+	return version.WriteBlock(index, data)
 }
 
 // logFixture is a store that logs coded blocks, on a disk with faults.
@@ -111,12 +114,17 @@ func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
 		require.NoError(t, fileSystem.copyDurableTree(f.directory, directory))
 		fileSystem.mutex.Unlock()
 		path := filepath.Join(directory, "versions", release.target.Digest().String(), filepath.Base(listCodedLogs(t, version)[0]))
-		log, err := os.ReadFile(path)
-		require.NoError(t, err)
-		log[1000]++
-		require.NoError(t, os.WriteFile(path, log[:len(log)-1], 0o600))
+		// Sequential writes use the segments in turn.
+		for segment, damage := range map[string]func(log []byte) []byte{
+			"0": func(log []byte) []byte { log[1000]++; return log },
+			"7": func(log []byte) []byte { return log[:1000] },
+		} {
+			log, err := os.ReadFile(filepath.Join(path, segment))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(path, segment), damage(log), 0o600))
+		}
 		restored := stageModel(t, openStore(t, directory, store.Options{}), release.target)
-		require.Equal(t, []int{0, release.target.BlockCount() - 1}, listMissingBlocks(restored))
+		require.Equal(t, []int{0, 7}, listMissingBlocks(restored))
 		completeVersion(t, restored, release.target)
 	})
 	t.Run("power loss with a base that is repaired later", func(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -22,8 +24,10 @@ import (
 )
 
 const (
-	// codedLogPrefix and the digest of the base, or zeros, are the log's name in a version's directory.
+	// codedLogPrefix and the digest of the base, or zeros, name the log's directory in a version's directory.
 	codedLogPrefix = "coded-"
+	// logSegmentCount files take the records in parallel, because the kernel serializes the writes of one.
+	logSegmentCount = 8
 	// A record is the block's index and the coded length, as big-endian uint32 values, and then the coded block.
 	// It needs no checksum, because the decoded block is verified.
 	recordHeaderBytes = 8
@@ -42,27 +46,48 @@ type codedLog struct {
 	base atomic.Pointer[core.Digest]
 	// baseVersion, which may be nil, and the record of a block are set before the block's table calls it logged.
 	baseVersion *Version
-	records     []disk.Range
+	records     []logRecord
 	buffers     bufferpool.Pool
-	// file is nil unless this process has created the log, and has not closed it.
-	file atomic.Pointer[disk.File]
 
-	// turn has an element during each append and close, and guards the fields below.
+	segments [logSegmentCount]logSegment
+	// idleSegments has those that no append is using. The holder of all of them may change isEnded and the fields above.
+	idleSegments chan *logSegment
+	// turn has an element while its holder collects or has all segments.
 	turn chan struct{}
-	size int64
 	// isEnded means that the log accepts no more records.
 	isEnded bool
+	// isDecided means that createIfAbsent has nothing left to do.
+	isDecided atomic.Bool
+}
+
+// logSegment is one file of a log. Its records are appended one at a time, and none follows
+// an error, because a replay ends at the first invalid one.
+type logSegment struct {
+	name      string
+	size      int64
+	hasFailed bool
+}
+
+type logRecord struct {
+	isClaimed atomic.Bool
+	segment   *logSegment
+	disk.Range
 }
 
 // openCodedLog finds the log that an earlier process has left.
 func openCodedLog(files *fileSet) *codedLog {
-	log := &codedLog{files: files, turn: make(chan struct{}, 1)}
+	log := &codedLog{files: files, turn: make(chan struct{}, 1), idleSegments: make(chan *logSegment, logSegmentCount)}
+	for index := range log.segments {
+		log.segments[index].name = strconv.Itoa(index)
+		log.idleSegments <- &log.segments[index]
+	}
 	entries, _ := files.fs.ReadDir(files.directory) // A new version has no directory.
 	for _, entry := range entries {
 		if name, found := strings.CutPrefix(entry.Name(), codedLogPrefix); found {
 			if base, err := core.ParseDigest(name); err == nil {
 				log.base.Store(&base)
 				log.isEnded = true
+				log.isDecided.Store(true)
 			}
 		}
 	}
@@ -78,50 +103,84 @@ func (l *codedLog) hasBase(digest core.Digest) bool {
 	return base != nil && *base == digest
 }
 
-// appendBlock reports false for another base than the log's. The first call creates the log, if selectBase sets its base.
-// Records are appended one at a time, and none follows an error, because a replay ends at the first invalid one.
-func (l *codedLog) appendBlock(index int, base core.Digest, coded []byte, selectBase func()) (isLogged bool, err error) {
+func (l *codedLog) getSegmentPath(base core.Digest, segment *logSegment) string {
+	return filepath.Join(l.getPath(base), segment.name)
+}
+
+// useExclusively calls use while no record is being appended.
+func (l *codedLog) useExclusively(use func()) {
 	l.turn <- struct{}{}
-	defer func() { <-l.turn }()
-	if !l.isEnded && l.base.Load() == nil {
-		selectBase()
-		if l.isEnded = !l.hasBase(base); !l.isEnded {
-			file, err := l.files.fs.OpenFile(l.getPath(base), os.O_RDWR|os.O_CREATE|os.O_TRUNC)
-			if err != nil {
-				l.isEnded = true
-				return false, err
-			}
-			l.records = make([]disk.Range, l.files.manifest.BlockCount())
-			l.file.Store(&file)
-		}
+	for range l.segments {
+		<-l.idleSegments
 	}
-	if l.isEnded || !l.hasBase(base) {
+	use()
+	for index := range l.segments {
+		l.idleSegments <- &l.segments[index]
+	}
+	<-l.turn
+}
+
+// createIfAbsent creates the log's files, if selectBase sets its base. Otherwise there will be no log.
+func (l *codedLog) createIfAbsent(selectBase func()) (err error) {
+	if l.isDecided.Load() {
+		return nil
+	}
+	l.useExclusively(func() {
+		if l.isEnded || l.isDecided.Load() {
+			return
+		}
+		selectBase()
+		if base := l.base.Load(); base != nil {
+			l.records = make([]logRecord, l.files.manifest.BlockCount())
+			for index := range l.segments {
+				err = cmp.Or(err, disk.CreateSparseFile(l.files.fs, l.getSegmentPath(*base, &l.segments[index]), 0))
+			}
+		}
+		l.isEnded = err != nil || l.records == nil
+		l.isDecided.Store(true)
+	})
+	return err
+}
+
+// appendBlock reports false for another base than the log's, and for a block that has had a record.
+func (l *codedLog) appendBlock(index int, base core.Digest, coded []byte) (isLogged bool, err error) {
+	segment := <-l.idleSegments
+	defer func() { l.idleSegments <- segment }()
+	if l.isEnded || segment.hasFailed || !l.hasBase(base) || l.records[index].isClaimed.Swap(true) {
 		return false, nil
 	}
-	if l.records[index].Length > 0 {
-		return false, nil // The record is a concurrent duplicate's, or was found corrupt.
-	}
 	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(index)), uint32(len(coded)))
-	for _, data := range [][]byte{header, coded} {
-		if _, err := (*l.file.Load()).WriteAt(data, l.size); err != nil {
-			l.isEnded = true
-			return false, err
-		}
-		l.size += int64(len(data))
+	record := disk.Range{Offset: segment.size + recordHeaderBytes, Length: int64(len(coded))}
+	err = disk.UseFile(l.files.fs, l.getSegmentPath(base, segment), os.O_WRONLY, func(file disk.File) error {
+		_, headerErr := file.WriteAt(header, segment.size)
+		_, err := file.WriteAt(coded, record.Offset)
+		return cmp.Or(headerErr, err)
+	})
+	segment.size, segment.hasFailed = record.Offset+record.Length, err != nil
+	l.records[index].segment, l.records[index].Range = segment, record
+	return err == nil, err
+}
+
+// useRecord calls use with the coded form of a logged block, which stays readable if the log is removed meanwhile.
+func (l *codedLog) useRecord(index int, use func(base core.Digest, coded *io.SectionReader) error) error {
+	base, record := l.base.Load(), &l.records[index]
+	if base == nil {
+		return ErrClosed
 	}
-	l.records[index] = disk.Range{Offset: l.size - int64(len(coded)), Length: int64(len(coded))}
-	return true, nil
+	return disk.UseFile(l.files.fs, l.getSegmentPath(*base, record.segment), os.O_RDONLY, func(file disk.File) error {
+		return use(*base, io.NewSectionReader(file, record.Offset, record.Length))
+	})
 }
 
 // readPart decodes a block that this process has logged, and copies the bytes at offset in it to buffer.
 func (l *codedLog) readPart(index int, offset int64, buffer []byte) error {
-	file, record := l.file.Load(), l.records[index]
-	if file == nil {
-		return ErrClosed
-	}
-	coded, data := l.buffers.GetBuffer(int(record.Length)), buffer
+	coded, data := l.buffers.GetBuffer(int(l.records[index].Length)), buffer
 	defer l.buffers.PutBuffer(coded)
-	if _, err := (*file).ReadAt(coded, record.Offset); err != nil {
+	err := l.useRecord(index, func(_ core.Digest, record *io.SectionReader) error {
+		_, err := io.ReadFull(record, coded)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if length := l.files.manifest.BlockLength(index); len(buffer) < length {
@@ -142,26 +201,25 @@ func (l *codedLog) requestBaseScrub() {
 	}
 }
 
-// sync makes the records and the log's name durable.
+// sync makes the records and their names durable.
 func (l *codedLog) sync() error {
-	file := l.file.Load()
-	if file == nil {
+	base := l.base.Load()
+	if base == nil || !l.isDecided.Load() || l.records == nil {
 		return nil
 	}
-	if err := (*file).Sync(); err != nil && !errors.Is(err, os.ErrClosed) {
+	paths := []string{l.files.directory, l.getPath(*base)}
+	for index := range l.segments {
+		paths = append(paths, l.getSegmentPath(*base, &l.segments[index]))
+	}
+	if err := l.files.syncPaths(paths); l.base.Load() != nil {
 		return err
 	}
-	return disk.SyncPath(l.files.fs, l.files.directory)
+	return nil // The log was removed meanwhile.
 }
 
 func (l *codedLog) close() {
-	l.turn <- struct{}{}
-	defer func() { <-l.turn }()
-	l.isEnded = true
+	l.useExclusively(func() { l.isEnded = true })
 	l.buffers.Clear()
-	if file := l.file.Swap(nil); file != nil {
-		_ = (*file).Close() // Durability depends on the result of fsync.
-	}
 }
 
 func (l *codedLog) remove() {
@@ -173,7 +231,6 @@ func (l *codedLog) remove() {
 
 // replay decodes the log's blocks that are not stored, and passes them to write, which verifies them. A torn or corrupt record is no error.
 func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, isStored func(index int) bool, write func(index int, data []byte) error) error {
-	m := l.files.manifest
 	var baseReader manifest.ModelReader
 	if !baseDigest.IsZero() {
 		base := &fileSet{fs: l.files.fs, directory: filepath.Join(filepath.Dir(l.files.directory), baseDigest.String()), handles: l.files.handles}
@@ -184,7 +241,16 @@ func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, isStored 
 		defer base.close()
 		baseReader = uncheckedReader{base}
 	}
-	return disk.UseFile(l.files.fs, l.getPath(baseDigest), os.O_RDONLY, func(file disk.File) error {
+	var err error
+	for index := range l.segments {
+		err = errors.Join(err, l.replaySegment(ctx, l.getSegmentPath(baseDigest, &l.segments[index]), baseReader, isStored, write))
+	}
+	return err
+}
+
+func (l *codedLog) replaySegment(ctx context.Context, path string, baseReader manifest.ModelReader, isStored func(index int) bool, write func(index int, data []byte) error) error {
+	m := l.files.manifest
+	return disk.UseFile(l.files.fs, path, os.O_RDONLY, func(file disk.File) error {
 		var buffers bufferpool.Pool
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(getReadConcurrency(m.BlockSize()))

@@ -2,7 +2,7 @@
 //
 //	DATA_DIR/versions/DIGEST/manifest
 //	DATA_DIR/versions/DIGEST/files/...
-//	DATA_DIR/versions/DIGEST/coded-BASE_DIGEST
+//	DATA_DIR/versions/DIGEST/coded-BASE_DIGEST/SEGMENT
 //	DATA_DIR/versions/DIGEST/memory -> /dev/shm/...
 //
 // Blocks are verified and then written in place into the files that an engine
@@ -34,6 +34,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -90,7 +91,8 @@ type Store struct {
 	counters  counters
 	memory    MemoryOptions
 	// canLogBlocks is set by EnableCodedLogs.
-	canLogBlocks func() bool
+	canLogBlocks     func() bool
+	handleCodedBlock func(v *Version, index int, base core.Digest, coded *io.SectionReader)
 
 	// changeMutex serializes Stage, Remove and Close, which do I/O. It is
 	// acquired before mutex.
@@ -117,14 +119,15 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		options:      options,
-		directory:    filepath.Join(dataDirectory, versionsDirectoryName),
-		scans:        newScanBudget(),
-		handles:      newHandleCache(),
-		repairs:      &repairQueue{ready: wakeup.NewSignal()},
-		counters:     newCounters(),
-		canLogBlocks: func() bool { return false },
-		versions:     map[core.Digest]*Version{},
+		options:          options,
+		directory:        filepath.Join(dataDirectory, versionsDirectoryName),
+		scans:            newScanBudget(),
+		handles:          newHandleCache(),
+		repairs:          &repairQueue{ready: wakeup.NewSignal()},
+		counters:         newCounters(),
+		canLogBlocks:     func() bool { return false },
+		handleCodedBlock: func(*Version, int, core.Digest, *io.SectionReader) {},
+		versions:         map[core.Digest]*Version{},
 	}
 	digests, err := s.ListDigests()
 	if err != nil {

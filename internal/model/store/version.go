@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"io"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,7 @@ type Version struct {
 	// lookupVersion finds another version of the store.
 	lookupVersion func(core.Digest) (*Version, bool)
 
+	handleCodedBlock func(index int, base core.Digest, coded *io.SectionReader)
 	// isVerifiedInPageCache is set by Snapshot.MarkLocked.
 	isVerifiedInPageCache atomic.Pointer[func() bool]
 	needsScrub            atomic.Bool
@@ -47,13 +49,15 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	faults := &faultRecorder{manifest: m, table: table, counters: s.counters, logger: logger}
 	layout := &fileLayout{files: files, table: table, faults: faults, logger: logger}
 	log := openCodedLog(files)
-	return &Version{
+	v := &Version{
 		manifest: m, files: files, codedLog: log, blockTable: table, faults: faults, layout: layout, lookupVersion: s.Lookup,
 		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults, codedLog: log},
 		blockWriter: &blockWriter{manifest: m, files: files, table: table, faults: faults, layout: layout},
 		scanner:     &blockScanner{manifest: m, budget: s.scans},
 		reservation: &spaceReservation{files: files, table: table, layout: layout, logger: logger},
 	}
+	v.handleCodedBlock = func(index int, base core.Digest, coded *io.SectionReader) { s.handleCodedBlock(v, index, base, coded) }
+	return v
 }
 
 // createMemoryCopy precedes start. After a failure the version uses only the disk.
