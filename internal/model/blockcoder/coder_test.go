@@ -110,3 +110,27 @@ func TestPartialVersionIsCodedOnceItsHeaderArrives(t *testing.T) {
 		require.Less(t, len(coded), blockSize/2)
 	})
 }
+
+func TestLoggedBlocksAreForwardedBeforeAndAfterTheirWriteBack(t *testing.T) {
+	base, target := generatePair(t)
+	bubble.Run(t, func(t *testing.T) {
+		senderStore, receiverStore := enginetest.OpenStore(t), enginetest.OpenStore(t)
+		receiverStore.EnableCodedLogs(func() bool { return true })
+		sender, receiver := blockcoder.New(senderStore, blockcoder.Options{}), blockcoder.New(receiverStore, blockcoder.Options{CacheBytes: 8 << 20})
+		base.storeBlocks(t, senderStore, 0)
+		sent, receiverBase, received := target.storeBlocks(t, senderStore, 0), base.storeBlocks(t, receiverStore, 0), target.storeBlocks(t, receiverStore, target.BlockCount())
+		require.NoError(t, receiverBase.WaitDurable(t.Context()))
+		index := target.BlockCount() / 2
+		expected, err := getCodedBlock(sender, sent, index, base, true)
+		require.NoError(t, err)
+		require.NoError(t, receiver.StoreBlock(received, index, receiverBase, expected))
+		for _, isLogged := range []bool{true, false} {
+			require.Equal(t, isLogged, received.IsLogged(index))
+			coded, err := getCodedBlock(receiver, received, index, base, false)
+			require.NoError(t, err)
+			require.Equal(t, expected, coded)
+			target.storeBlocks(t, receiverStore, 0)
+			require.NoError(t, received.WaitDurable(t.Context()))
+		}
+	})
+}
