@@ -19,7 +19,8 @@ import (
 func newRolloutCommand() *cobra.Command {
 	return cliutil.NewGroup("rollout", "Start, follow, pause, abort and undo rollouts",
 		newRolloutStartCommand(), newRolloutPreviewCommand(), newRolloutPromoteCommand(), newRolloutUndoCommand(),
-		newRolloutStatusCommand(), newRolloutPauseCommand(), newRolloutResumeCommand(), newRolloutAbortCommand(), newRolloutHistoryCommand(), newRolloutLookupCommand())
+		newRolloutStatusCommand(), newRolloutPauseCommand(), newRolloutResumeCommand(), newRolloutAbortCommand(), newRolloutHistoryCommand(),
+		newRolloutTimelineCommand(), newRolloutLookupCommand())
 }
 
 // rolloutFlags are the flags of the commands that lead to a commit.

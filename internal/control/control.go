@@ -105,7 +105,7 @@ func Run(ctx context.Context, host *node.Node, config Config, dependencies Depen
 		server.prober.run(ctx, server.group)
 		return nil
 	})
-	for _, run := range []func(context.Context){server.announceLeadership, server.collectRevocations, server.removeDeadWorkers, server.revokeRemovedRouters} {
+	for _, run := range []func(context.Context){server.announceLeadership, server.collectRevocations, server.removeDeadWorkers, server.recordStalls, server.revokeRemovedRouters} {
 		tasks.Go(func() error {
 			run(ctx)
 			return nil

@@ -30,6 +30,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
+	"github.com/gulmora/gulmora/internal/node/eventlog"
 	"github.com/gulmora/gulmora/internal/node/revocation"
 )
 
@@ -46,6 +47,7 @@ type Node struct {
 	Dialer      *transport.Dialer
 	Server      *transport.Server
 	Revocations *revocation.Store
+	Events      *eventlog.Log
 	// Recovering is notified when this node finds that the control group may have lost entries.
 	Recovering wakeup.Signal
 	// Process holds nil unless the node is a worker that was started from a configuration file.
@@ -98,6 +100,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 		Network:     network,
 		Dialer:      dialer,
 		Server:      transport.NewServer(credentials, logger),
+		Events:      eventlog.Open(config.DataDir, logger),
 		Recovering:  wakeup.NewSignal(),
 
 		registryChanged: wakeup.NewSignal(),
@@ -107,6 +110,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 	}
 	node.SetReadiness(func() error { return errors.New("the node is starting") })
 	node.registerDiagnostics()
+	node.Events.RegisterHandler(node.Server)
 	node.Server.HandleHTTP(announcementPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveAnnouncement))
 	node.Server.HandleHTTP(revocationsPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveRevocations))
 	node.Server.HandleHTTP(newRevocationPath, []core.Role{core.RoleControl}, http.HandlerFunc(node.serveNewRevocation))
@@ -197,6 +201,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	group.Go(func() error { return n.Server.Serve(ctx, n.listener) })
 	group.Go(func() error { return n.Revocations.Run(ctx, n.reportRevocations) })
 	group.Go(func() error { return n.storeControls(ctx) })
+	group.Go(func() error { n.Events.Run(ctx); return nil })
 	if n.adminListener != nil {
 		group.Go(func() error { return transport.ServeHTTP(ctx, n.adminListener, n.AdminHandler(), n.Logger) })
 	}

@@ -33,12 +33,17 @@ type reporter struct {
 	routers   *routerSet
 	gate      *gateRecorder
 	metrics   *metrics
+	// eventNames is the latest result of recordEvents.
+	eventNames []string
 }
 
 func (r *reporter) publishStatus(view engineView) *workerv1.Status {
 	status := r.buildStatus(view)
 	r.metrics.setEngines(view.machine)
 	r.gate.recordChanges(status.Report)
+	if !status.ShuttingDown {
+		r.eventNames = recordEvents(r.self.Events, view.desired, status.Report, r.eventNames)
+	}
 	r.routers.publishStatus(status)
 	r.metrics.setVersions(status.Report)
 	r.metrics.setEngineStalled(status.EngineStalled)

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/model/relay/mincut"
+	"github.com/gulmora/gulmora/internal/timeline"
 )
 
 // Input describes one run. Its YAML form is the run file of `lab check`.
@@ -26,13 +27,14 @@ type Input struct {
 	Weights        map[core.VersionName]core.Digest `yaml:"-"`
 	SkipTokenCheck bool                             `yaml:"-"`
 
-	Facts      checker.Facts   `yaml:",inline"`
-	Rollouts   []Rollout       `yaml:"rollouts"`
-	Windows    []Window        `yaml:"windows"`
-	Events     []Event         `yaml:"events"`
-	Links      []LinkBytes     `yaml:"-"`
-	Staging    []StagingSample `yaml:"-"`
-	Migrations Migrations      `yaml:"-"`
+	Facts      checker.Facts       `yaml:",inline"`
+	Rollouts   []Rollout           `yaml:"rollouts"`
+	Windows    []Window            `yaml:"windows"`
+	Events     []Event             `yaml:"events"`
+	Links      []LinkBytes         `yaml:"-"`
+	Staging    []StagingSample     `yaml:"-"`
+	Migrations Migrations          `yaml:"-"`
+	Timelines  []timeline.Timeline `yaml:"-"`
 	// Expectations holds those that the caller has evaluated itself.
 	Expectations []Expectation `yaml:"-"`
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/model/relay/mincut"
+	"github.com/gulmora/gulmora/internal/timeline"
 )
 
 const reportFormatVersion = 1
@@ -38,9 +39,11 @@ type Report struct {
 	Expectations []Expectation      `json:"expectations,omitempty"`
 
 	Rollouts []RolloutResult `json:"rollouts,omitempty"`
-	Epochs   []EpochResult   `json:"epochs"`
-	Traffic  Traffic         `json:"traffic"`
-	Windows  []Traffic       `json:"windows,omitempty"`
+	// Timelines are those of `gulmora rollout timeline`.
+	Timelines []timeline.Timeline `json:"timelines,omitempty"`
+	Epochs    []EpochResult       `json:"epochs"`
+	Traffic   Traffic             `json:"traffic"`
+	Windows   []Traffic           `json:"windows,omitempty"`
 	// SendDelay is how late the generators started requests, and ConnectTime how long connecting took.
 	SendDelay   Percentiles `json:"send_delay"`
 	ConnectTime Percentiles `json:"connect_time"`
@@ -92,6 +95,7 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 		ConnectTime:     merged.Statistics.ConnectTime.computePercentiles(),
 		InvalidOutcomes: merged.Statistics.InvalidOutcomes,
 		Links:           input.Links,
+		Timelines:       input.Timelines,
 		Migrations:      input.Migrations,
 		Events:          input.Events,
 		Series:          merged.Statistics.computeSeries(),

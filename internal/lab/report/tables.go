@@ -25,11 +25,17 @@ func newTable(title string, header ...string) table {
 	return table{Title: title, Rows: [][]string{header}}
 }
 
-// addRow quotes a cell that has control characters, as some come from servers.
 func (t *table) addRow(values ...any) {
 	row := make([]string, len(values))
 	for index, value := range values {
 		row[index] = formatValue(value)
+	}
+	t.addTextRow(row)
+}
+
+// addTextRow quotes a cell that has control characters, as some come from servers.
+func (t *table) addTextRow(row []string) {
+	for index := range row {
 		if !strconv.CanBackquote(row[index]) {
 			row[index] = strconv.Quote(row[index])
 		}
@@ -77,10 +83,23 @@ func (r *Report) describeVerdict() string {
 
 // buildTables returns the tables that have rows.
 func (r *Report) buildTables() []table {
-	return slices.DeleteFunc([]table{
+	return slices.DeleteFunc(slices.Concat(r.buildTimelineTables(), []table{
 		r.buildLinkTable(), r.buildEpochTable(), r.buildThroughputTable(), r.buildTrafficTable(), r.buildLatencyTable(),
 		r.buildErrorTable(), r.buildRolloutTable(), r.buildTransferTable(), r.buildMigrationTable(), r.buildClientTable(), r.buildExpectationTable(), r.buildViolationTable(),
-	}, func(section table) bool { return len(section.Rows) == 1 })
+	}), func(section table) bool { return len(section.Rows) == 1 })
+}
+
+func (r *Report) buildTimelineTables() (tables []table) {
+	for _, measured := range r.Timelines {
+		for index, rows := range [][][]string{measured.FormatPhases(), measured.FormatEvents()} {
+			section := newTable([]string{measured.Describe(), "Its events"}[index], rows[0]...)
+			for _, row := range rows[1:] {
+				section.addTextRow(row)
+			}
+			tables = append(tables, section)
+		}
+	}
+	return tables
 }
 
 func (r *Report) buildRolloutTable() table {

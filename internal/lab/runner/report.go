@@ -12,9 +12,11 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
+	rollouttimeline "github.com/gulmora/gulmora/internal/timeline"
 )
 
 // observations is what a run collects for its report. run.mutex guards it while
@@ -89,6 +91,7 @@ func (r *run) buildReport(ctx context.Context) (*report.Report, error) {
 	for _, tracker := range r.trackers {
 		input.Staging = append(input.Staging, tracker.samples...)
 	}
+	input.Timelines = r.collectTimelines(ctx)
 	var factsErr, metricsErr error
 	input.Facts, factsErr = r.collectFacts(ctx)
 	input.Migrations, metricsErr = r.measureMigrations(ctx)
@@ -101,6 +104,20 @@ func (r *run) buildReport(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	return result, result.WriteFiles(r.options.OutputDirectory)
+}
+
+// collectTimelines returns those of the rollouts that began during the scenario's timeline. Without a leader there are none, which fetchFinalEpochs reports.
+func (r *run) collectTimelines(ctx context.Context) []rollouttimeline.Timeline {
+	history, err := r.cluster.Operator.GetHistory(ctx)
+	first := slices.IndexFunc(history, func(rollout *controlv1.Rollout) bool { return !rollout.GetStarted().GetTime().AsTime().Before(r.start) })
+	if err != nil || first < 0 {
+		return nil
+	}
+	timelines, err := rollouttimeline.Collect(ctx, r.cluster.Operator.Client, history, history[first:])
+	if err != nil {
+		r.printProgress("no timelines of rollouts: " + err.Error())
+	}
+	return timelines
 }
 
 func (r *run) resolveWindows() []report.Window {

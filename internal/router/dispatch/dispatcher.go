@@ -19,6 +19,7 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/node"
+	"github.com/gulmora/gulmora/internal/node/eventlog"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
 	"github.com/gulmora/gulmora/internal/router/suspect"
 )
@@ -28,6 +29,7 @@ const drainPollInterval = 20 * time.Millisecond
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
 	*services
+	events      *eventlog.Log
 	load        loadmeter.Meter
 	flusher     *flusher
 	connector   *connector
@@ -42,6 +44,7 @@ func New(router *node.Node, config Config, lease Lease, requestMemory *memorybud
 	dispatcher := newDispatcher(config, router.Identity.Site, lease, router.Logger, router.Metrics)
 	dispatcher.requestMemory, dispatcher.isSaturated = requestMemory, isSaturated
 	dispatcher.connector.name, dispatcher.connector.dialer = router.Identity.Name, router.Dialer
+	dispatcher.events = router.Events
 	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.spillServer.serveConnection)
 	return dispatcher
 }
@@ -64,6 +67,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.connector.run(ctx) })
+	tasks.Go(func() { recordQueues(ctx, d.scheduler, d.events) })
 	d.runTimers(ctx)
 	tasks.Wait()
 	return nil
