@@ -18,6 +18,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/provision"
+	"github.com/gulmora/gulmora/internal/timeline"
 )
 
 // fleetStatus has the fields of `status --json` that outside programs rely on.
@@ -85,6 +86,12 @@ func TestStagePromoteAndUndoAreSafeToRetry(t *testing.T) {
 		requireServing(t, lab, 3, "initial")
 	}
 	require.Regexp(t, `(?s)v2 was epoch 2, and is superseded.*promoted +\S+ by operator.*verified +\S+ 100%.*rollback to initial`, lab.Run(t, "rollout", "history"))
+	var measured timeline.Timeline
+	require.NoError(t, json.Unmarshal([]byte(lab.Run(t, "rollout", "timeline", "v2", "--json")), &measured))
+	require.Equal(t, "transfer", measured.Phases[0].Name)
+	require.Equal(t, len(lab.File.NodesWithRole(core.RoleWorker)), measured.Phases[0].WorkerCount)
+	require.Less(t, measured.Phases[0].Last, *measured.Ended)
+	require.Empty(t, measured.MissingNodes)
 	require.Contains(t, lab.Run(t, "__complete", "rollout", "start", ""), "initial\nv2\n")
 }
 
@@ -102,6 +109,8 @@ func TestStallNamesItsCauseAndAbortFailsTheCommand(t *testing.T) {
 	require.Equal(t, []core.SiteName{worker.Site}, stalled.BlockingSites)
 	require.Contains(t, stalled.Reason, string(worker.Name))
 	require.Contains(t, stalled.Reason, "gulmora node remove")
+	isStallListed := regexp.MustCompile(`(?s)transfer +\d.*stall +\S+ +open +[^\n]*gulmora node remove.*no events +` + string(worker.Name)).MatchString
+	require.Eventually(t, func() bool { return isStallListed(lab.Run(t, "rollout", "timeline")) }, labtest.Timeout, time.Second)
 
 	for range 2 {
 		lab.Run(t, "rollout", "abort", "--reason", "wrong checkpoint")
