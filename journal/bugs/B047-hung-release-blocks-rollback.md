@@ -33,6 +33,8 @@ during a rollout if they see such a version, and the model uses the same functio
 Taking that single step even where waves fit shortened such rollbacks from 2-9 minutes to one restart. It was rejected: if first tokens take 3 s on both versions,
 the token interval overstates the slowdown, and 18 workers in the model then refused 2,363 requests where waves refused none.
 
+No arithmetic forbids a faster plan for the remaining fleet: its 29 streams on the faster version would fill 90% of its one spare worker. That leaves no room for an error of the estimated slowdown, so the plan keeps its waves.
+
 A slowdown below 2.5 still counts as load, and can stall a rollback visibly. In a rollout forward, hung unstreamed requests hold a draining worker for up to `token_timeout`.
 
 ## Verification

@@ -27,6 +27,9 @@ and the other two cannot carry 90% within the queue timeout. It stalls, and name
 A later attempt removed the planner's limit on the predicted delay. In the queueing model, the fleet then refused 178-345 requests at 90% in all 8 seeds, and up to 167 at 85%. Ending the old streams
 would avoid that, but fails those requests instead.
 
+The arithmetic for 173 streams on 3 workers of 64 slots: two workers serve 74% of the arrivals until the last old stream ends, after 60-90 s, which adds 16-23 s of delay. Before that,
+one worker serves 37% for about 11 s, which adds 4 s more. The sum exceeds the queue's 20 s in any order of reloads.
+
 ## Verification
 
 The first test above fails on the code before the fix.

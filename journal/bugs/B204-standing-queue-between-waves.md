@@ -26,6 +26,10 @@ seed pass, but changed no total over 240 other such fleets, of which 3 refused 7
 With a queue timeout of 750 ms, three workers at 55% refused 58 requests in 16 runs of the model, and eight workers at 65% refused 5. Letting the margin for random arrivals take all
 idle slots, instead of half, left 56 and 2, and raised the refusals of three workers at 65% from 36 to 118.
 
+The rest is arithmetic. Four workers of 16 slots at 80% have 51 streams, and 48 slots during each of four reloads of 20 s, so no plan has an idle slot to absorb random arrivals. The delay is then a random walk.
+At 12.8 requests a second, its standard deviation is about 3.5 s after 80 s, on top of a mean of at least 5 s. A version that has one worker gets a quarter of the requests, and reaches that deviation in one reload.
+A few runs in a hundred therefore reach the timeout of 20 s. Only a stall prevents that, and it would stop all the others too.
+
 ## Verification
 
 The tests fail without the fix. One of the 400 fleets, of 64 slots at 80%, still refuses 9 requests. The bug was not shown on real processes.

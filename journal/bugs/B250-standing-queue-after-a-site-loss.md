@@ -33,6 +33,9 @@ Five changes were built in the queueing model, and none ended the queue. Each ra
 Most of the queue is the reloads themselves. Each of the 14 workers serves nothing for at least 4.6 s, which is the work of about 147 requests, or 5.4 s of arrivals, and only 14% of the slots are idle.
 Without client IDs, all clients move at once, so the reloads cannot be spread over a longer time. A stall avoids the queue only before the wave has committed, and leaves a degraded fleet unable to change its version.
 
+No plan avoids it without ending streams. The reloads (1,550 slot-seconds), the last old worker (24 slots for 60 s, or 1,440) and the 170 requests that queue while the lost site's leases expire (1,790)
+need 104 s of the 46 idle slots. Drains that [start earlier](../cutover-queue.md) change only the first term, by a tenth.
+
 ## Verification
 
 The five cases failed on ecccb42, and the histories of three were read for their open streams and queues. The five changes ran only in the model, and none refused a request.

@@ -1,12 +1,11 @@
 # B441: A healthy cutover raises a warning after its last reload
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** independent testing of the warnings during a cutover
-- **Tests:** `TestQueueOfACutoverRaisesNoWarningAtTheEndOfItsLastReload` in `internal/health` (expected failure)
-- **Changelog:** none
+- **Tests:** `TestQueueOfACutoverRaisesNoWarningAtTheEndOfItsLastReload` in `internal/health`; `TestStatusAttributesOnlyTheQueueOfTheReloadsToACutover` in `internal/control/leader`
+- **Changelog:** The queue of a healthy cutover no longer raises `first_token_slow` or `utilization_high`.
 - **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** Above about 80% utilization, the queue of a healthy cutover can raise `first_token_slow` and `utilization_high` for some seconds after its last reload.
+- **Cost:** A slow release that fills every slot raises those warnings up to 73 s after the last reload.
 
 ## Symptom
 
@@ -18,8 +17,9 @@ Those problems are suppressed only while a site has reloading slots. Its queue l
 
 ## Fix
 
-None was built. The status needs the time since the site's last reload, which the leader does not keep. Suppressing them for the whole rollout would hide a slow release.
+The leader follows a queue that exists during reloads, and reports it in `Status.has_cutover_queue` until the routers' figures no longer include it, for at most a minute after the last reload.
+Suppressing the problems for the whole rollout would hide a slow release.
 
 ## Verification
 
-The test has equal figures before and after the last reload, and expects a problem only after it.
+The first test has equal figures with and without that field. The second checks the field in the queueing model, and that a later overload does not set it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,13 +22,13 @@ const (
 	// maxStartsPerPass bounds the burst of migrations to engines whose prefill costs little.
 	maxStartsPerPass = 32
 	// A site's routers together start migrations at up to startRateFactor times the rate of the targets' prefill.
-	// They learn of each other's prompts only in the next pass, so a larger burst exceeds the backlog that the reserves hide.
+	// Passes that coincide do not see each other's prompts, so a larger burst exceeds the backlog that the reserves hide.
 	startRateFactor = 2
 	// A reserve covers a margin, the stream's own prefill with a factor, the target's backlog, and racingPromptCount mean prompts
 	// that other routers send it at the same time. Too small a reserve costs a prefill, and delays the drain by more than a second.
 	coverageMargin    = 150 * time.Millisecond
 	ownPrefillFactor  = 1.25
-	racingPromptCount = 2
+	racingPromptCount = 8
 	// unknownPromptCount mean prompts stand for a backlog that the router does not know or choose.
 	unknownPromptCount = 4
 	// A worker takes migrations up to a prefill backlog. The first source may queue most of its
@@ -103,7 +104,8 @@ func (d *drainer) run(ctx context.Context) {
 		}
 		timer.Reset(upstreamCheckInterval)
 		if pass.hasWaitingStreams {
-			_ = backoff.Sleep(ctx, drainPassInterval)
+			// The jitter lets a site's routers see each other's migrations, although one status has woken them all.
+			_ = backoff.Sleep(ctx, drainPassInterval/2+rand.N(drainPassInterval))
 			timer.Reset(0)
 		}
 	}

@@ -79,16 +79,19 @@ func (m *migration) getWarmedTarget() *upstream {
 }
 
 // fillReserve lets the reserve grow until it hides prefillDuration and maxWait. It returns the wait at a target that it hides now,
-// which is negative until it hides prefillDuration. The caller repeats it until it starts a target.
+// which is negative until it hides prefillDuration and minCoverage. The caller repeats it until it starts a target.
 func (m *migration) fillReserve(prefillDuration, maxWait time.Duration, now time.Time) (coveredWait time.Duration) {
 	if m.state == migrationIdle {
 		m.state, m.buffer = migrationFilling, pacing.NewBuffer(m.stream.getMeanTokenInterval(), m.stream.lastProgressAt, now)
 		m.timer = time.AfterFunc(m.buffer.GetDeadline().Sub(now), m.handleTimer)
 	}
 	m.requestedAt = now
-	prefillDuration = max(prefillDuration, m.minCoverage)
-	m.buffer.SetCoverage(prefillDuration + maxWait)
-	return m.buffer.GetCoveredDuration(now) - prefillDuration
+	m.buffer.SetCoverage(max(prefillDuration+maxWait, m.minCoverage))
+	covered := m.buffer.GetCoveredDuration(now)
+	if covered < m.minCoverage {
+		return covered - m.minCoverage
+	}
+	return covered - prefillDuration
 }
 
 // startTarget requires migrationFilling without a target. It takes ownership of target.

@@ -146,7 +146,12 @@ func (t *Tracker) StartRequest(router Router, digest core.Digest, request *worke
 		started.timer = time.AfterFunc(time.Duration(uncachedSize)*time.Second/unstreamedPrefillRate, func() { t.endPrefill(started) })
 	}
 	t.addBacklogLocked(started, 1)
-	t.publishLocked(router, started.backlog.size)
+	changedSize := started.backlog.size
+	if request.GetIsMigration() {
+		// All routers migrate the streams of one worker at the same time, and each chooses its targets by their backlogs.
+		changedSize = urgentSize
+	}
+	t.publishLocked(router, changedSize)
 	return started
 }
 
