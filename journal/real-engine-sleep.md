@@ -23,6 +23,9 @@ real allocator: the addresses stay, and a step of a sleeper crashes. A wake fill
 
 From the source, and not run: vLLM's sleep allocator keeps a pool's freed blocks, so a reference would hold two models. It therefore starts without `--enable-sleep-mode`.
 
+In a fleet of two such workers under load, a release that needed new processes rolled back in 2.8 s without a start, and a wake that changed one value by 1e-6 ended in a restart.
+All 513 responses equaled a fresh start's (one run, with a 600 KB model).
+
 ## Swapping a template or the generation defaults
 
 | Option | Result |
@@ -34,6 +37,8 @@ From the source, and not run: vLLM's sleep allocator keeps a pool's freed blocks
 The first plan put a rendered prompt into the fingerprint. That proves little: a reference would reload by the same code, a sample misses the branch that a fix changes, and a template with the date
 differs between days. The plugin instead records the text that Transformers compiles and the parameters that reach the engine, and compares them with a new read of the directory.
 A cache that the test adds to vLLM fails the swap. The same check runs at each start, without the reload. `chat_template.json` stays in the profile, because only a processor reads it, and the check would not see a stale one.
+
+In a fleet of ten workers under load, a template fix took 1.2 s and its rollback 0.5 s, and neither started an engine (one run, with a 600 KB model).
 
 ## Later versions of vLLM
 
