@@ -6,8 +6,12 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 )
 
-// firstMigrationTime is the seconds in which the first workers of a round move their streams.
-const firstMigrationTime = 1.5
+const (
+	// firstMigrationTime is the seconds in which the first workers of a round move their streams.
+	firstMigrationTime = 1.5
+	// maxEstimatedWorkerCount bounds the cost of an estimate, which delays the leader's renewals.
+	maxEstimatedWorkerCount = 250
+)
 
 // Estimate is the expected course of a cutover that has not begun, once every worker has the files.
 type Estimate struct {
@@ -24,7 +28,7 @@ type Estimate struct {
 // EstimateCutover projects the plans of a fleet that serves Outgoing, at its mean load. It does not modify fleet.
 func EstimateCutover(fleet *Fleet, policy Policy) Estimate {
 	steady := *fleet
-	steady.QueuedCount, steady.Backlog = 0, 0
+	steady.QueuedCount, steady.Backlog, steady.Workers = 0, 0, mergeWorkers(fleet.Workers)
 	total := fleet.SumDemand(core.GetAllCohorts())
 	for cohort, demand := range fleet.Demands {
 		meanCount := demand.Smoothed * total.getMeanCount() / max(total.Smoothed, minDemand)
@@ -51,6 +55,19 @@ func EstimateCutover(fleet *Fleet, policy Policy) Estimate {
 	result.IsStalled, result.WaveCount, result.Delay = stallReason != StallNone, step.forecast.roundCount, toDuration(step.forecast.delay)
 	result.Duration = result.Preparation.TimeLeft + toDuration(seconds+activationDelay)
 	return result
+}
+
+// mergeWorkers adds the slots of each site's consecutive workers to the first of them, so that about maxEstimatedWorkerCount remain.
+func mergeWorkers(workers []Worker) (merged []Worker) {
+	groupSize := 1 + len(workers)/maxEstimatedWorkerCount
+	for index, worker := range workers {
+		if last := len(merged) - 1; index%groupSize > 0 && merged[last].SiteIndex == worker.SiteIndex {
+			merged[last].Slots += worker.Slots
+		} else {
+			merged = append(merged, worker)
+		}
+	}
+	return merged
 }
 
 // assumePrepared gives sleepers to as many candidates as are needed for preparedSlots.

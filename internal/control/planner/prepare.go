@@ -196,11 +196,12 @@ func (p *preparer) relieveOutgoing() (isShort bool) {
 		return worker.IsSingleResident && worker.Assignment == Incoming && !worker.HasStaleReport
 	})
 	slices.SortStableFunc(workers, func(first, second *Worker) int { return cmp.Compare(getLoss(first), getLoss(second)) })
+	plannedSlots := p.sumSlots(matchPlanned(Outgoing))
 	neededSlots := max(p.keptSlots, demand.GetStreamCount()*(1+minSlackShare))
 	for _, worker := range workers {
 		// A worker that must start Outgoing again relieves it no sooner than those that are doing so already.
-		if slots < neededSlots && (worker.States[Outgoing] >= StateDraining || worker.HasSleeper[Outgoing] || p.sumSlots(matchPlanned(Outgoing)) < neededSlots) {
-			worker.Assignment, slots = Outgoing, slots+worker.Slots
+		if slots < neededSlots && (worker.States[Outgoing] >= StateDraining || worker.HasSleeper[Outgoing] || plannedSlots < neededSlots) {
+			worker.Assignment, slots, plannedSlots = Outgoing, slots+worker.Slots, plannedSlots+worker.Slots
 		}
 	}
 	return true
@@ -211,34 +212,52 @@ func (p *preparer) relieveOutgoing() (isShort bool) {
 func (p *preparer) startEngines() {
 	candidates := p.listCandidates()
 	isTransferring := p.IsBlocked && slices.ContainsFunc(candidates, func(worker *Worker) bool { return !matchVerified(worker) })
-	candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool { return !worker.isReady(Outgoing) || !matchVerified(worker) })
+	queues := p.queueBySite(candidates)
 	totalSlots, servingSlots := p.sumSlotsBySite(matchAll), p.sumSlotsBySite((*Worker).servesOutgoingSoon)
 	startedSlots := p.sumSlotsBySite(func(worker *Worker) bool { return worker.isPrepared() || p.isOnTime(worker) })
-	compareWorkers := func(first, second *Worker) int {
-		a, b := first.SiteIndex, second.SiteIndex
+	compareQueues := func(first, second []*Worker) int {
+		a, b := first[0].SiteIndex, second[0].SiteIndex
 		return cmp.Or(
-			compareTrueFirst(first.IsRetry, second.IsRetry), compareTrueFirst(startedSlots[a] == 0, startedSlots[b] == 0),
-			cmp.Compare(servingSlots[b]/totalSlots[b], servingSlots[a]/totalSlots[a]), cmp.Compare(startedSlots[a]/totalSlots[a], startedSlots[b]/totalSlots[b]),
-			cmp.Compare(first.UnmovableStreamCount, second.UnmovableStreamCount))
+			compareTrueFirst(first[0].IsRetry, second[0].IsRetry), compareTrueFirst(startedSlots[a] == 0, startedSlots[b] == 0),
+			cmp.Compare(servingSlots[b]/totalSlots[b], servingSlots[a]/totalSlots[a]), cmp.Compare(startedSlots[a]/totalSlots[a], startedSlots[b]/totalSlots[b]))
 	}
-	// Routers put migrations on a site's first workers, so releasing the last ones moves no stream twice.
-	slices.Reverse(candidates)
-	spareSlots, keptShare := p.getReadySpareSlots(), p.keptSlots/p.sumSlots(matchAll)
-	for missingSlots := p.getMissingSlots(); ; {
-		candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
-			site := worker.SiteIndex
-			return worker.Assignment == Incoming || worker.Slots > spareSlots || missingSlots <= 0 && startedSlots[site] > 0 ||
-				isTransferring && servingSlots[site] <= keptShare*totalSlots[site]
-		})
-		if len(candidates) == 0 {
-			return
+	spareSlots, missingSlots, keptShare := p.getReadySpareSlots(), p.getMissingSlots(), p.keptSlots/p.sumSlots(matchAll)
+	for len(queues) > 0 {
+		index := 0
+		for other := range queues {
+			if compareQueues(queues[other], queues[index]) < 0 {
+				index = other
+			}
 		}
-		worker := slices.MinFunc(candidates, compareWorkers)
-		p.assignIncoming(worker)
-		spareSlots, missingSlots = spareSlots-worker.Slots, missingSlots-worker.Slots
-		servingSlots[worker.SiteIndex] -= worker.Slots
-		startedSlots[worker.SiteIndex] += worker.Slots
+		worker := queues[index][0]
+		site := worker.SiteIndex
+		isSiteDone := missingSlots <= 0 && startedSlots[site] > 0 || isTransferring && servingSlots[site] <= keptShare*totalSlots[site]
+		if !isSiteDone && worker.Slots <= spareSlots {
+			p.assignIncoming(worker)
+			spareSlots, missingSlots = spareSlots-worker.Slots, missingSlots-worker.Slots
+			servingSlots[site], startedSlots[site] = servingSlots[site]-worker.Slots, startedSlots[site]+worker.Slots
+		}
+		if queues[index] = queues[index][1:]; isSiteDone || len(queues[index]) == 0 {
+			queues = slices.Delete(queues, index, index+1)
+		}
 	}
+}
+
+// queueBySite returns, for each site that has any, the candidates that can begin now, in order of preference.
+func (p *preparer) queueBySite(candidates []*Worker) [][]*Worker {
+	queues := make([][]*Worker, len(p.Sites))
+	// Routers put migrations on a site's first workers, so releasing the last ones moves no stream twice.
+	for _, worker := range slices.Backward(candidates) {
+		if worker.isReady(Outgoing) && matchVerified(worker) {
+			queues[worker.SiteIndex] = append(queues[worker.SiteIndex], worker)
+		}
+	}
+	for _, queue := range queues {
+		slices.SortStableFunc(queue, func(first, second *Worker) int {
+			return cmp.Or(compareTrueFirst(first.IsRetry, second.IsRetry), cmp.Compare(first.UnmovableStreamCount, second.UnmovableStreamCount))
+		})
+	}
+	return slices.DeleteFunc(queues, func(queue []*Worker) bool { return len(queue) == 0 })
 }
 
 func compareTrueFirst(first, second bool) int {

@@ -10,8 +10,9 @@ import (
 const switchTime = 8 * time.Second
 
 // newSleepingFleet returns 6 sites of 8 workers that must start Incoming. At 65%, Outgoing needs 33 of them, and the cutover 37.
-func newSleepingFleet() *testFleet {
-	f := newTestFleet(6, 8, 40, restartTime)
+func newSleepingFleet() *testFleet { return newTestFleet(6, 8, 40, restartTime).withSleep() }
+
+func (f *testFleet) withSleep() *testFleet {
 	for index := range f.Workers {
 		f.Workers[index].SleepState = SleepState{NeedsStart: true, CanSleep: true, SwitchDuration: switchTime}
 	}
