@@ -45,6 +45,13 @@ func (f *rolloutFlags) bind(command *cobra.Command, submit func(context.Context,
 		if isBaking(rollout) && rollout.GetEnded() == nil && !f.urgent {
 			command.PrintErrf("The bake of %s continues unchanged. `gulmora rollout promote --urgent` ends it.\n", rollout.GetVersion())
 		}
+		if command.Name() == "start" {
+			for _, estimate := range fetchEstimates(command.Context(), client, rollout) {
+				if f.detach || estimate.GetVersion() == "" { // The follower prints the version's own.
+					command.PrintErrln(estimate.GetDescription())
+				}
+			}
+		}
 		if err == nil && !f.detach && (rollout.GetUpload() == nil || rollout.GetEnded() == nil) {
 			rollout, err = followRollout(command, client, rollout)
 		}
@@ -192,7 +199,7 @@ func newRolloutStatusCommand() *cobra.Command {
 		Example: "  gulmora rollout status\n  gulmora rollout status --watch",
 		Args:    cobra.NoArgs,
 		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {
-			status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{})
+			status, err := client.GetStatus(command.Context(), &controlv1.GetStatusRequest{IncludeEstimates: true})
 			if err != nil {
 				return err
 			}

@@ -26,7 +26,7 @@ func fetchEstimates(ctx context.Context, control *client.Client, rollout *contro
 // hasInspectedWorker reports whether a worker has found out how it loads the incoming version.
 func hasInspectedWorker(status *controlv1.Status) bool {
 	swaps := status.GetSwaps()
-	return swaps.GetVersion() != "" && swaps.GetSwapWorkerCount()+swaps.GetRestartWorkerCount() > 0
+	return swaps.GetVersion() != "" && swaps.GetSwapWorkerCount()+swaps.GetRestartWorkerCount()+swaps.GetWakeWorkerCount() > 0
 }
 
 // describeEstimates returns one line for each estimate.

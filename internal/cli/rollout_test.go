@@ -28,6 +28,7 @@ func TestProgressNamesTheStepAndTheTimeLeft(t *testing.T) {
 			"Wave 1 of about 4: 0.8% of the traffic has moved; baking; about 3m20s left.",
 		},
 		{`staging {slowest_site: "a" limited_by: "packet loss"}`, "0% staged; the slowest site is a, at 0%; limited by packet loss."},
+		{`progress {preparation {prepared_share: 0.4 round_count: 2} time_left {seconds: 380}}`, "Preparing engines: 40% done; 2 rounds of starts to go; about 6m20s left."},
 		{`wave_count: 3 progress {moved_share: 0.9999}`, "Wave 3: 99.9% of the traffic has moved."},
 		{`wave_count: 3 state: ROLLOUT_STATE_ACTIVE`, ""},
 	} {

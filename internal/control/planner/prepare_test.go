@@ -91,6 +91,10 @@ func TestCutoverWaitsForOneWake(t *testing.T) {
 	f.HasWokenIncoming = false
 	require.Zero(t, f.getWaveShare())
 	require.Len(t, f.listReassigned(Outgoing), 1, "to make room for the trial")
+
+	f = newSleepingFleet().withSleepers(2).withEndedStarts(26).withLoad(0.4)
+	f.HasWokenIncoming = false
+	require.InDelta(t, 1, f.getWaveShare(), 0, "the awake engines carry the load")
 }
 
 func TestRiseOfTheLoadSparesTheOldestStarts(t *testing.T) {

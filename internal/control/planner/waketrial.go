@@ -3,7 +3,11 @@ package planner
 // lacksWakeTrial reports whether the cutover would depend on sleepers of which none is known to wake. After the wave, a failure
 // of all wakes would refuse requests for the duration of a start. A rollback's sleepers have woken during the preparation.
 func (p *preparer) lacksWakeTrial() bool {
-	return !p.HasWokenIncoming && !p.IsRollback && p.sumSlots(matchIncomingSleeper) > 0
+	if p.HasWokenIncoming || p.IsRollback {
+		return false
+	}
+	sleeperSlots := p.sumSlots(matchIncomingSleeper)
+	return sleeperSlots > 0 && (p.ShouldWithdraw || p.sumSlots((*Worker).isPrepared)-sleeperSlots < p.keptSlots)
 }
 
 // canTryWake reports whether a trial is missing, and is running or fits the load.
