@@ -139,6 +139,34 @@ func TestSiteOfSmallWorkersSeldomRepeatsALowPriorityPrefill(t *testing.T) {
 	})
 }
 
+func TestRoutersSeldomRaceForTheIdleSlotsOfLowPriority(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		const routerCount = 6
+		fleet.logger = slog.New(slog.DiscardHandler)
+		fleet.addRealWorkers("east", 4, 64)
+		site := &sharedSite{keys: fleet.addPriorityKeys()}
+		var routers []*testRouter
+		for range routerCount {
+			routers = append(routers, fleet.addRouter("east"))
+		}
+		for _, ingress := range routers {
+			site.startLoad(ingress, "low", 8.0/routerCount)
+			site.startLoad(ingress, "normal", 2.0/routerCount)
+		}
+		site.clients.Wait()
+		attemptCount, retryCount := countAttempts(routers)
+		require.Greater(t, attemptCount, 2500)
+		require.Less(t, retryCount, attemptCount/5)
+	})
+}
+
+func countAttempts(routers []*testRouter) (attemptCount, retryCount int) {
+	for _, ingress := range routers {
+		attemptCount, retryCount = attemptCount+ingress.readMetric("attempts_total"), retryCount+ingress.readMetric("retries_total")
+	}
+	return attemptCount, retryCount
+}
+
 func TestSiteServesInOrderOfArrivalWhateverTheRouter(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		fleet.logger = slog.New(slog.DiscardHandler)
@@ -182,10 +210,7 @@ func TestRoutersOfAFullSiteSendFewRequestsThatAreRefused(t *testing.T) {
 			site.startLoad(ingress, "normal", 0.2)
 		}
 		site.clients.Wait()
-		var attemptCount, retryCount int
-		for _, ingress := range routers {
-			attemptCount, retryCount = attemptCount+ingress.readMetric("attempts_total"), retryCount+ingress.readMetric("retries_total")
-		}
+		attemptCount, retryCount := countAttempts(routers)
 		require.Greater(t, attemptCount, 600)
 		require.Less(t, retryCount, attemptCount/100)
 	})

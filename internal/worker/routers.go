@@ -63,7 +63,7 @@ func (r *routerSet) getSilence() time.Duration {
 	return silence
 }
 
-// setLoad tells the routers that get no credits at once if the worker becomes full or stops being full.
+// setLoad tells routers at once if the worker becomes full or stops being full, unless their credit does. A credit does not show preemptible streams.
 func (r *routerSet) setLoad(streamCount, preemptibleCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -71,7 +71,7 @@ func (r *routerSet) setLoad(streamCount, preemptibleCount int) {
 	r.streamCount, r.preemptibleCount = streamCount, preemptibleCount
 	for _, session := range r.sessions {
 		session.SetLoads(streamCount, preemptibleCount)
-		if isUrgent && !session.HasReceivedClaim() {
+		if isUrgent && (preemptibleCount > 0 || !session.HasReceivedClaim()) {
 			session.SendLoad()
 		}
 	}
