@@ -81,4 +81,4 @@ The cost is 19 passes over the weights at a CPU's 9 GB/s, which a GPU makes in w
 
 ## Pinned copies
 
-The comparison of loaders on a GPU did not run, because no machine was available in four attempts. So the swap still uses vLLM's `reload_weights`, for which others report about 17 s at 140 GB, and 4 s remains checkpoint-engine's figure.
+The comparison of loaders on a GPU did not run, because no machine was available in five attempts. So the swap still uses vLLM's `reload_weights`, for which others report about 17 s at 140 GB, and 4 s remains checkpoint-engine's figure.

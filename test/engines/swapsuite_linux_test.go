@@ -39,7 +39,7 @@ func TestSwapSuiteChangedProfilesRestart(t *testing.T) {
 		name, difference string
 		change           func()
 	}{
-		{"template", enginetest.VLLMChatTemplateFile, func() { edits[enginetest.VLLMChatTemplateFile] = [2]string{"assistant", "m1w7"} }},
+		{"processor-template", "chat_template.json", func() { edits["chat_template.json"] = [2]string{"", `{"chat_template":"m1w7"}`} }},
 		{"tokenizer", "tokenizer.json", func() { edits["tokenizer.json"] = [2]string{`"m2w`, `"x2w`} }},
 		{"generation-config", "generation_config.json", func() { edits["generation_config.json"] = [2]string{"", `{"repetition_penalty":1.5}`} }},
 		{"rope-theta", "config.json", func() { edits["config.json"] = [2]string{"{", `{"rope_theta":500,`} }},
