@@ -15,7 +15,7 @@ drive any of it. A reference engine holds no version for clients, and a start th
 | One state machine for the worker, with a list of engines | Chosen: `internal/worker/lifecycle`. A driver performs its seven actions and decides nothing. |
 
 The machine is level-triggered. It evaluates the plan and the table's predicate again in each pass, so a revoked drain, a withdrawn fresh start and a late rejection need no
-code of their own. A sleeping engine would be one more state beside `idle`, with its own term in `Config.CanHold`.
+code of their own. [Sleep](sleeping-engines.md) was added later.
 
 The code did not shrink: with the reference engine it is about 270 lines longer.
 
