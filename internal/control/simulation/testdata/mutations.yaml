@@ -56,6 +56,10 @@
     - file: lease/lease.go
       old: "case l.GetRemaining(now) == 0:"
       new: "case false:"
+    - file: lease/lease.go
+      old: "case l.getUsableRemaining(now) == 0:"
+      new: "case false:"
+  # The last edit removes a second guard: the check of the site lease also reads the expiry.
 - name: no-wall-clock
   rule: A forward jump of the wall clock counts as expiry.
   edits:
@@ -733,6 +737,7 @@
       new: "error(nil)"
 - name: poll-without-majority
   rule: A poll that lacks a control node needs a majority of voting members.
+  faults: [forgotten quorum membership]
   edits:
     - file: control/consensus/poll.go
       old: "votingCount > voterCount/2 && hasLeaderAnswered"
