@@ -13,35 +13,35 @@ model:
 traffic: {rate: 125}
 timeline:
   - {name: upgrade, at: 10s, rollout: {version: v2}, expect: {deadline: 120s}}
-  - {name: fault, at: upgrade.start + 25s}
+  - {name: event, at: upgrade.start + 25s}
 timeout: 6m
 matrix:
   - - name: abort
       timeline:
         - {name: upgrade, expect: {outcome: aborted}}
-        - {name: fault, abort: upgrade}
-        - {name: recovery, at: fault.end, catch_up: {deadline: 5s}}
+        - {name: event, abort: upgrade}
+        - {name: recovery, at: event.end, catch_up: {deadline: 5s}}
     - name: leader-crash
       timeline:
-        - {name: fault, for: 10s, targets: [leader], fault: {kind: silent_crash}}
+        - {name: event, for: 10s, targets: [leader], fault: {kind: silent_crash}}
         - {name: rollback, at: upgrade.end + 5s, rollback: {}, expect: {deadline: 6s}}
     - name: site-loss
       timeline:
         - {name: upgrade, expect: {excluded_sites: [site3], deadline: 180s}}
-        - {name: fault, until: upgrade.end, targets: [site3], fault: {kind: crash}}
-        - {name: recovery, at: fault.end, catch_up: {deadline: 60s}}
+        - {name: event, until: upgrade.end, targets: [site3], fault: {kind: crash}}
+        - {name: recovery, at: event.end, catch_up: {deadline: 60s}}
       windows: [{name: availability, excluded_sites: [site3]}]
     # The last workers of a site are the first to be prepared.
     - name: worker-crash
       timeline:
-        - {name: fault, for: 2s, targets: [site2-worker4, site3-worker3, site4-worker4], fault: {kind: crash}}
+        - {name: event, for: 2s, targets: [site2-worker4, site3-worker3, site4-worker4], fault: {kind: crash}}
         - {name: recovery, at: upgrade.end, catch_up: {deadline: 60s}}
     - name: failed-start
       model: {versions: [{name: v1, size: 1MB}, {name: v2, defect: start_failure}]}
       timeline:
         - {name: upgrade, expect: {outcome: aborted}}
-        - {name: fault, at: upgrade.stalled, abort: upgrade}
-        - {name: recovery, at: fault.end, catch_up: {deadline: 5s}}
+        - {name: event, at: upgrade.stalled, abort: upgrade}
+        - {name: recovery, at: event.end, catch_up: {deadline: 5s}}
     # The trials of a wake fail, and the rollout continues with restarts.
     - name: failed-wake
       model: {versions: [{name: v1, size: 1MB}, {name: v2, defect: wake_out_of_memory}]}
