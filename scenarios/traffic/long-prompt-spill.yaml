@@ -1,9 +1,9 @@
-# Long prompts and answers fill one site's KV memory at about a third of its slots, while the other site is idle.
+# Long prompts need about 1.3 times one site's prefill and fill its KV memory, with most of its slots free, while the other site is idle.
 # A router that counts only streams spills none of them.
 format_version: 1
 topology:
   site_count: 2
-  workers: 8
+  workers: 4
   slots: 256
   routers: 2
   controls: 1
@@ -16,9 +16,9 @@ traffic:
   groups:
     - name: long
       site: site1
-      rate: 6.4
-      mix: [{prompt_tokens: {mean: 14500, cv: 1.3, max: 100000}, output_tokens: {mean: 2000, cv: 0.6, max: 4000}}]
-timeline: [{name: saturated, at: 120s, for: 120s}]
+      rate: 4.4
+      mix: [{prompt_tokens: {mean: 20000, cv: 1.3, max: 100000}, output_tokens: {mean: 500, cv: 0.6, max: 1000}}]
+timeline: [{name: saturated, at: 45s, for: 75s}]
 windows:
-  - {name: all, max_failed: 0}
-  - {name: saturated, group: long, from: saturated.start, to: saturated.end, max_first_token_p99: 10s}
+  - {name: all, group: long, max_failed: 0}
+  - {name: saturated, group: long, from: saturated.start, to: saturated.end, max_first_token_p99: 15s}
