@@ -186,9 +186,7 @@ func TestReleaseThatFailsToStartStallsAfterOneRoundUntilItStarts(t *testing.T) {
 
 func TestReleaseWhoseEnginesDoNotWakeMovesNoClient(t *testing.T) {
 	t.Parallel()
-	options := newSmallSleepOptions(0.62)
-	options.loadTime = restartTime
-	f := newSettledFleet(t, options)
+	f := newSettledFleet(t, newSleepOptions(0.65))
 	for _, worker := range f.workers {
 		worker.sleepers.unwakeableVersion = "v2"
 	}
