@@ -212,7 +212,8 @@ The default TTL stays 10 s. The same fleet ran 20 seeds for each TTL. In the fir
 
 With witnesses, 5 s halves the wait for a dead site and refuses nothing. But a fleet of two sites, or one in mid-upgrade, would refuse at each failover, and each extension can delay the next early activation.
 
-The simulation found no break of promise 2 in the protocol as modelled. It found one stall that no model covers. During an outage, a site moves its workers off a version
+The simulation found no break of promise 2 in the protocol as modelled. It found two stalls that no model covers. In one seed of 2,400, two removals followed
+the proposal of the first set before it had applied, so the leader's check missed them, and that set could never be sealed. The state machine now checks too. And during an outage, a site moves its workers off a version
 that has no cohort left. The returning leader still had them assigned to it, took them for reloading, and started no further reload. It now follows such a worker's report.
 
 Clearing the set in a recovery opened another gap, which reasoning found. A recovered state has no barrier, so a witness that restarted after the recovery would have voted for

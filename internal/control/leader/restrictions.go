@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -64,14 +65,6 @@ func (s step) answerSealedCommands() {
 	})
 }
 
-// isRemovedBy reports whether one of commands unregisters member.
-func isRemovedBy(member *controlv1.WitnessMember, commands ...*controlv1.Command) bool {
-	return slices.ContainsFunc(commands, func(command *controlv1.Command) bool {
-		return command.GetRemoveSite().GetName() == member.GetSite() || command.GetRemoveNode().GetName() == member.GetName() ||
-			slices.Contains(command.GetRemoveNodes().GetNames(), member.GetName())
-	})
-}
-
 // checkWitnessRemoval keeps a removal from leaving a set that can never be sealed, and so never replaced. If only the
 // operator's statement that a site is stopped can give a quorum, it sets RemoveSite.IsStopped.
 func (l *leader) checkWitnessRemoval(command *controlv1.Command) error {
@@ -80,7 +73,7 @@ func (l *leader) checkWitnessRemoval(command *controlv1.Command) error {
 		removal.IsStopped = false
 	}
 	removed := slices.DeleteFunc(l.state.ListWitnesses(), func(member *controlv1.WitnessMember) bool {
-		return member.GetIsStopped() || member.GetIsRemoved() && removal == nil || !isRemovedBy(member, command)
+		return member.GetIsStopped() || member.GetIsRemoved() && removal == nil || !state.IsWitnessRemovedBy(member, command)
 	})
 	if len(removed) == 0 || removal != nil && !l.state.FindSite(removal.GetName()).IsDrained {
 		return nil
@@ -88,7 +81,7 @@ func (l *leader) checkWitnessRemoval(command *controlv1.Command) error {
 	commands := append(l.listUnappliedCommands(), command)
 	switch {
 	case l.hasQuorumOf(func(member *controlv1.WitnessMember) bool {
-		return member.GetIsStopped() || l.isResponsive(member, now) && !isRemovedBy(member, commands...)
+		return member.GetIsStopped() || l.isResponsive(member, now) && !state.IsWitnessRemovedBy(member, commands...)
 	}):
 		return nil
 	case l.awaitsFirstReports(now):

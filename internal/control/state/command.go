@@ -48,6 +48,9 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 			return nil, err
 		}
 	}
+	if err := t.checkRemainingWitnesses(command); err != nil {
+		return nil, err
+	}
 	// Recovery can need these commands, to exclude routers that will not return and to restore revocations.
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_AddNodes:

@@ -180,6 +180,31 @@ func (t transition) recordSeal(seal *controlv1.RecordSeal) {
 	}
 }
 
+// IsWitnessRemovedBy reports whether one of commands unregisters member.
+func IsWitnessRemovedBy(member *controlv1.WitnessMember, commands ...*controlv1.Command) bool {
+	return slices.ContainsFunc(commands, func(command *controlv1.Command) bool {
+		return command.GetRemoveSite().GetName() == member.GetSite() || command.GetRemoveNode().GetName() == member.GetName() ||
+			slices.Contains(command.GetRemoveNodes().GetNames(), member.GetName())
+	})
+}
+
+// checkRemainingWitnesses refuses a command after which a set could never be sealed, and so never
+// replaced. The leader's own check misses a set that was proposed and had not applied yet.
+func (s *State) checkRemainingWitnesses(command *controlv1.Command) error {
+	for _, set := range [][]*controlv1.WitnessMember{s.GetFencing().GetWitnesses(), s.GetFencing().GetPreviousWitnesses()} {
+		remaining := slices.DeleteFunc(slices.Clone(set), func(member *controlv1.WitnessMember) bool {
+			if IsWitnessRemovedBy(member, command) {
+				return !member.GetIsStopped() && !command.GetRemoveSite().GetIsStopped()
+			}
+			return !member.GetIsStopped() && member.GetIsRemoved()
+		})
+		if len(set) > 0 && 2*len(remaining) <= len(set) {
+			return fmt.Errorf("this would leave %d of %d witnesses: drain those routers first, and repeat the command once the leader has replaced them", len(remaining), len(set))
+		}
+	}
+	return nil
+}
+
 // markWitnessesStopped records an operator's statement about a site that has just been removed.
 func (t transition) markWitnessesStopped(site string) {
 	if t.HasWitnesses() {

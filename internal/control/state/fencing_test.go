@@ -118,6 +118,17 @@ func TestRemovedWitnessStaysRemovedAndOnlyStatementStopsIt(t *testing.T) {
 	require.Equal(t, [][2]bool{{true, false}, {true, true}, {false, false}}, flags)
 }
 
+func TestRemovalKeepsMajorityOfEachWitnessSet(t *testing.T) {
+	m := newWitnessedMachine(t)
+	require.NoError(t, m.execute(`remove_node {name: "a1"}`))
+	require.NoError(t, m.setWitnesses("a2", "b2", "c2"))
+	require.NoError(t, m.execute(`drain_site {name: "b" drained: true}`))
+	for _, removal := range []string{`remove_node {name: "b1"}`, `remove_nodes {names: ["a2", "c2"]}`, `remove_site {name: "b"}`} {
+		require.ErrorContains(t, m.execute("%s", removal), "this would leave 1 of 3 witnesses")
+	}
+	require.NoError(t, m.execute(`remove_site {name: "b" is_stopped: true}`))
+}
+
 func TestBlockedHolderCountsOnlyTowardFenceDelay(t *testing.T) {
 	m := newWitnessedMachine(t)
 	require.NoError(t, m.apply(`renew_leases {ttl {seconds: 30} renewals {router: "a2" incarnation: 1 sequence: 1 cluster_version: 6 voters: "a-worker"}}`))
