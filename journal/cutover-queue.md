@@ -64,7 +64,7 @@ RESULTS
 
 | Case | Cause | Change |
 | --- | --- | --- |
-| `2-sites-of-3-at-80` took 89 s | The confirming start needs one worker of six for 24 s, and the plan waited for a dip of the load. | Requests may wait for a third of the queue's limit meanwhile. With starts of 180 s that frees only 2% of the slots. |
-| `waves-at-90` refused 5 requests | A reference that was selected at no load left 98% utilization, for 30 s and then a start. | It returns after 3 s of such a load, unless a cutover explains that, and its site's requests may wait 20 s until it serves. |
+| `2-sites-of-3-at-80` took 89 s | The confirming start needs one worker of six for 24 s, and the plan waited for a dip of the load. | Requests may wait for a third of the queue's limit meanwhile. With starts of 180 s that frees only 2% of the slots. It took 45 s, and `3-workers-at-70` 27 s instead of 101 s, in one run each. |
+| `waves-at-90` refused 5 requests | A reference that was selected at no load left 98% utilization, for 30 s and then a start. | It returns after 3 s of such a load, unless a cutover explains that. Requests were still refused during its start ([B500](bugs/B500-load-outruns-a-returning-reference.md)). |
 
 B58, B204 and B250 stay open, and their files have the arithmetic. B47's remaining case is a choice.

@@ -342,6 +342,17 @@ func TestReferenceReturnsAtOnceToAFleetThatIsAboutToQueue(t *testing.T) {
 	require.Len(t, s.listReferences(), 1)
 }
 
+func TestLoadThatFitsTheFleetHasAllItsWorkersAtOnce(t *testing.T) {
+	const workerCount = 12
+	s := newSettledSimulation(t, workerCount, nil)
+	s.streamCount = 0.9 * 100 * workerCount
+	s.runFor(10 * time.Second)
+	servingCount := len(s.listResults("v1"))
+	expectedfailure.Run(t, "B500", func(t require.TestingT) { require.Equal(t, workerCount, servingCount) })
+	s.settle()
+	s.requireCorrectWorkers("v1", workerCount)
+}
+
 func TestBusyFleetSparesNoReference(t *testing.T) {
 	s := newSimulation(t, 20, nil)
 	s.streamCount = 1600

@@ -79,24 +79,6 @@ func TestRequestsWaitWhileWorkersRestartTogether(t *testing.T) {
 	})
 }
 
-func TestRequestsWaitWhileAReferenceWorkerReturnsToService(t *testing.T) {
-	runWithFixture(t, func(_ *testing.T, f *fixture) {
-		returning := f.addWorker(1, digest1)
-		f.ApplyDesiredState(&controlv1.DesiredState{Registry: &controlv1.Registry{Members: []*controlv1.Member{{Name: "worker1"}}}})
-		returning.status.Report.Versions, returning.status.Report.Reference = nil, &controlv1.ReferenceReport{}
-		returning.sendStatus()
-		refused := f.startRequest(&workerv1.Request{})
-		f.advanceTime(4 * time.Second)
-		refused.requireReceived("no_capacity")
-		returning.status.Report.Reference = nil
-		returning.sendStatus()
-		f.advanceTime(time.Second)
-		waiting := f.startRequest(&workerv1.Request{})
-		f.advanceTime(10 * time.Second)
-		waiting.requireReceived("")
-	})
-}
-
 func TestSiteWithoutTheVersionSharesTheSlotsOfAFullSite(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		remote := newFixture(t, "west")

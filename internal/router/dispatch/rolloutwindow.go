@@ -18,12 +18,12 @@ const (
 	peerRetryDelay = 300 * time.Millisecond
 )
 
-// restartTracker follows the workers that have shut down in good order or stopped a reference engine, until they serve again. The zero value is empty.
+// restartTracker follows the workers that have shut down in good order, until they serve again. The zero value is empty.
 type restartTracker map[core.NodeName]time.Time
 
-func (r restartTracker) applyStatus(name core.NodeName, previous, status workerStatus, now time.Time) {
+func (r restartTracker) applyStatus(name core.NodeName, status workerStatus, now time.Time) {
 	switch {
-	case status.GetShuttingDown(), previous.GetReport().GetReference() != nil && status.GetReport().GetReference() == nil:
+	case status.GetShuttingDown():
 		r[name] = now
 	case len(status.readyDigests) > 0:
 		delete(r, name)

@@ -67,8 +67,8 @@ func (p *workerPool) applyStatus(sender *worker, status workerStatus, now time.T
 			p.receivedBytes[site] += max(byteCount-sender.status.GetReceivedBytes()[site], 0)
 		}
 	}
-	p.restarts.applyStatus(sender.member.Name, sender.status, status, now)
 	sender.status = status
+	p.restarts.applyStatus(sender.member.Name, status, now)
 }
 
 // hasVersion reports whether any worker, full or not, can serve digest.
