@@ -34,7 +34,7 @@ func (h *Holder) getExtensionLength() time.Duration {
 // needsExtension is false in a healthy fleet and through an election, because each promise delays the next early activation.
 func (h *Holder) needsExtension(now clock.Reading, length time.Duration) bool {
 	controlSilence := clock.Deadline{Start: h.peers.controlHeardAt, Duration: min(length/2, maxControlSilence)}
-	return h.lease.getUsableRemaining(now) < length/2 && controlSilence.HasPassed(now) || h.lease.needsQuorumForWave(now, length/4)
+	return h.lease.getUsableRemaining(now) < length/2 && controlSilence.HasPassed(now) || h.lease.needsNotBefore(now, length/4)
 }
 
 // startExtensionRound returns the calls of a new round, if one is due.

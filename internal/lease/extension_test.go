@@ -223,7 +223,7 @@ func TestWitnessesFinishAWaveWithoutARefusalOrAnOlderEpoch(t *testing.T) {
 		f := newFleet(t, 3)
 		f.commitWave(releasing, informed...)
 		for _, name := range informed {
-			f.renewIfDue(f.getRouter(name)) // It acknowledges the release, which starts the pause timeout.
+			f.renewIfDue(f.getRouter(name)) // It acknowledges the release.
 		}
 		f.hasControl = false
 		isVisible := false

@@ -182,7 +182,10 @@ func (h *Holder) NewRequest(now clock.Reading, report *controlv1.SiteReport) *co
 	if h.lease.isReleasing() {
 		renewal.ReleasedBelowEpoch, renewal.ReleaseAttempt = h.desired.GetEpoch(), h.desired.GetReleaseAttempt()
 		renewal.ReleasedWaveIndex = h.desired.GetWaveIndex()
-		h.lease.startPause(now)
+		// With witnesses, the wave ends at its fence even if no leader returns, so queued requests need no timeout.
+		if h.getExtensionLength() == 0 {
+			h.lease.startPause(now)
+		}
 	}
 	request := &controlv1.RenewRequest{Renewal: renewal, Report: report, RegistryIndex: h.desired.GetRegistry().GetLogIndex(), StateIndex: h.desired.GetLogIndex(), Position: position}
 	request.NeedsFirstLease, h.reportedWorkerCount = !h.hasHeldLease, len(report.GetWorkers())

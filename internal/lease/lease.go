@@ -19,7 +19,7 @@ var (
 	ErrNoEpoch = errors.New("no version is committed")
 	// ErrPaused is temporary. The caller queues the request until the Lease changes. A lapsed site lease also causes it.
 	ErrPaused = errors.New("admission is paused for a cutover")
-	// ErrPauseTimeout replaces ErrPaused if no leader ends an early activation in time.
+	// ErrPauseTimeout replaces ErrPaused if no leader ends an early activation in time, and the router cannot be extended.
 	ErrPauseTimeout = errors.New("the router released its epoch for a cutover, and has no reply from the control group")
 	// ErrUnsealed replaces a held admission if nobody can tell in time when the epoch becomes visible.
 	ErrUnsealed = errors.New("a cutover is committed, but neither this router nor the control group reaches a majority of the witnesses")
@@ -62,7 +62,7 @@ type Lease struct {
 	unsealedHold clock.Deadline
 
 	releaseAttempt uint32
-	// pause starts at the first acknowledgement of releaseAttempt, and has no duration until then. Each grant or extension restarts it.
+	// pause starts at the first acknowledgement of releaseAttempt, and has no duration until then. Each grant restarts it.
 	pause        clock.Deadline
 	pauseTimeout time.Duration
 }
@@ -196,11 +196,9 @@ func (l *Lease) knowsNotBefore(now clock.Reading) bool {
 	return l.notBefore.Sub(now.Boot) < witness.UnknownNotBefore/2
 }
 
-// needsQuorumForWave reports whether requests of the pending wave would soon be refused for lack of a leader's word.
-func (l *Lease) needsQuorumForWave(now clock.Reading, margin time.Duration) bool {
-	remaining := l.getPreviousRemaining(now)
-	isPauseEnding := l.IsPauseTimed() && l.pause.GetRemaining(now) < min(l.pause.Duration/2, remaining)
-	return l.moving.Len() > 0 && l.GetRemaining(now) > 0 && (isPauseEnding || !l.knowsNotBefore(now) && remaining < margin)
+// needsNotBefore reports whether the previous epoch ends within margin, and no leader has said when the new one is visible.
+func (l *Lease) needsNotBefore(now clock.Reading, margin time.Duration) bool {
+	return !l.moving.IsEmpty() && !l.knowsNotBefore(now) && l.getPreviousRemaining(now) < margin && l.GetRemaining(now) > 0
 }
 
 // GetRemaining returns the time until the lease expires. It ignores the site lease.
@@ -266,8 +264,7 @@ func (l *Lease) applyGrant(sentAt, receivedAt clock.Reading, grant *controlv1.Gr
 // applyExtension requires that a quorum voted for it in the current wave. It never extends the previous epoch.
 func (l *Lease) applyExtension(now clock.Reading, expiry clock.Deadline, notBefore clock.Instant) {
 	l.extended.expiry.Extend(now, expiry)
-	// The wave now has a known end, so the pause has one too.
-	l.notBefore, l.pause.Start = min(l.notBefore, notBefore), now
+	l.notBefore = min(l.notBefore, notBefore)
 }
 
 // applyPreviousGrant requires that grant was issued in an earlier wave. It then
