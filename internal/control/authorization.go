@@ -26,7 +26,7 @@ func (s *server) registerHandlers() {
 	_, renewalHandler := controlv1connect.NewNodeServiceHandler(s, controlapi.WithHandlerLimits(), connect.WithReadMaxBytes(controlapi.MaxRenewalRequestBytes))
 	handle(controlv1connect.NodeServiceRenewProcedure, renewalHandler, core.RoleRouter, core.RoleControl)
 	handle(controlv1connect.NodeServiceWatchProcedure, nodeHandler, core.ListViewerRoles(core.RoleRouter, core.RoleWorker, core.RoleOrigin)...)
-	handle(controlv1connect.NodeServiceRegisterProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin, core.RoleJoiner)
+	handle(controlv1connect.NodeServiceRegisterProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin, core.RoleJoiner, core.RoleRouterJoiner)
 	handle(controlv1connect.NodeServiceReportRevocationsProcedure, nodeHandler, core.RoleControl, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
 
 	uploadPath, uploadHandler := controlv1connect.NewUploadServiceHandler(s, controlapi.WithHandlerLimits())

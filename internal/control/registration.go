@@ -19,12 +19,18 @@ import (
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
+// maxEngineBuildLength has room for an image reference with a digest.
+const maxEngineBuildLength = 512
+
 // Register implements controlv1connect.NodeServiceHandler.
 func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.RegisterRequest]) (*connect.Response[controlv1.RegisterResponse], error) {
 	request := call.Msg
 	// The state machine accepts such an address, as it did when the existing logs were written.
 	if address := request.GetMember().GetAddress(); !core.IsPrintable(address) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("address %q has an unprintable character", address))
+	}
+	if build := request.GetMember().GetEngineBuild(); !core.IsPrintable(build) || len(build) > maxEngineBuildLength {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the engine build is %.80q, expected at most %d bytes of printable text", build, maxEngineBuildLength))
 	}
 	if !isForwarded(ctx) {
 		if err := bindRegistration(ctx, request); err != nil {
@@ -35,7 +41,7 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 		request.HasOtherProcess = s.hasOtherProcess(ctx, request)
 	}
 	// Signing stays off the coordinator's goroutine. Only the leader's result is sent.
-	response, signingError := s.signWorkerCertificate(request)
+	response, signingError := s.signNodeCertificate(request)
 	var joinGeneration uint64
 	result, err := leaderCall[controlv1.RegisterResponse]{
 		handle: func(reply func(*controlv1.RegisterResponse, error)) {
@@ -71,7 +77,7 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 	}
 	// The name had another holder. The join itself may have revoked it, so only now is the generation known.
 	request.Generation = joinGeneration
-	if response, err = s.signWorkerCertificate(request); err != nil {
+	if response, err = s.signNodeCertificate(request); err != nil {
 		return nil, toConnectError(err)
 	}
 	result.Msg.Certificate = response.GetCertificate()
@@ -113,12 +119,12 @@ func bindRegistration(ctx context.Context, request *controlv1.RegisterRequest) e
 	if !pki.IsJoined(certificate) || request.GetLeave() {
 		request.NewPublicKey = nil
 	}
-	switch {
-	case caller.Role == core.RoleJoiner && len(request.GetPublicKey()) == 0:
+	switch joiningRole := caller.Role.GetJoiningRole(); {
+	case joiningRole != "" && len(request.GetPublicKey()) == 0:
 		return errors.New("a join needs a public_key")
-	case caller.Role == core.RoleJoiner:
+	case joiningRole != "":
 		request.Incarnation, request.Leave = 0, false
-		request.Token, permitted = string(caller.Name), pki.Identity{Name: requested.Name, Role: core.RoleWorker, Site: caller.Site}
+		request.Token, permitted = string(caller.Name), pki.Identity{Name: requested.Name, Role: joiningRole, Site: caller.Site}
 	case pki.IsJoined(certificate):
 		request.Token, request.PublicKey, request.Issuer, request.Generation = "", certificate.RawSubjectPublicKeyInfo, certificate.RawIssuer, caller.Generation
 	default:
@@ -144,7 +150,8 @@ func newRegisterCommand(request *controlv1.RegisterRequest) *controlv1.ExecuteRe
 	member.KeySha256 = hashKey(request.GetPublicKey())
 	register := &controlv1.RegisterNode{Member: member, Join: request.GetToken() != "", Leave: request.GetLeave()}
 	// Outside a join, the flag applies only to a worker that the registry lacks.
-	member.Ephemeral = len(member.GetKeySha256()) > 0 && request.GetMember().GetEphemeral()
+	member.Ephemeral = len(member.GetKeySha256()) > 0 && member.GetRole() == string(core.RoleWorker) && request.GetMember().GetEphemeral()
+	member.EngineBuild = request.GetMember().GetEngineBuild()
 	member.Leaving = !register.GetJoin() && request.GetMember().GetLeaving()
 	return &controlv1.ExecuteRequest{
 		Actor:   cmp.Or(request.GetToken(), member.GetName()),
@@ -152,13 +159,13 @@ func newRegisterCommand(request *controlv1.RegisterRequest) *controlv1.ExecuteRe
 	}
 }
 
-func (s *server) signWorkerCertificate(request *controlv1.RegisterRequest) (*controlv1.RegisterResponse, error) {
+func (s *server) signNodeCertificate(request *controlv1.RegisterRequest) (*controlv1.RegisterResponse, error) {
 	if len(request.GetPublicKey()) == 0 {
 		return &controlv1.RegisterResponse{}, nil
 	}
-	issuer, err := pki.LoadWorkerIssuer(s.node.Config.TLS)
+	issuer, err := s.loadIssuer()
 	if err != nil {
-		return nil, fmt.Errorf("control node %s cannot sign certificates; run `gulmora init` and install every node again: %w", s.node.Config.Name, err)
+		return nil, err
 	}
 	identity := pki.IdentityOf(controlapi.DecodeMember(request.GetMember()))
 	identity.Generation = request.GetGeneration()
@@ -175,4 +182,12 @@ func (s *server) signWorkerCertificate(request *controlv1.RegisterRequest) (*con
 	}
 	certificate, err := issuer.Sign(identity, publicKey, s.workerCertificateLifetime)
 	return &controlv1.RegisterResponse{Certificate: certificate, Authorities: issuer.GetBundle()}, err
+}
+
+func (s *server) loadIssuer() (*pki.Authority, error) {
+	issuer, err := pki.LoadWorkerIssuer(s.node.Config.TLS)
+	if err != nil {
+		return nil, fmt.Errorf("control node %s cannot sign certificates; run `gulmora init` and install every node again: %w", s.node.Config.Name, err)
+	}
+	return issuer, nil
 }

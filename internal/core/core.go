@@ -42,18 +42,24 @@ func NewIncarnation() Incarnation {
 // Role is the job of a certificate's holder.
 type Role string
 
-// The four node roles, the three roles of operator credentials, and the role of a join token.
+// The four node roles, the three roles of operator credentials, and the roles of join tokens for workers and for routers.
 const (
 	RoleControl Role = "control"
 	RoleRouter  Role = "router"
 	RoleWorker  Role = "worker"
 	RoleOrigin  Role = "origin"
 	// RoleOperator may make every operator call. The command line calls it admin.
-	RoleOperator Role = "operator"
-	RoleReleaser Role = "releaser"
-	RoleViewer   Role = "viewer"
-	RoleJoiner   Role = "joiner"
+	RoleOperator     Role = "operator"
+	RoleReleaser     Role = "releaser"
+	RoleViewer       Role = "viewer"
+	RoleJoiner       Role = "joiner"
+	RoleRouterJoiner Role = "router-joiner"
 )
+
+// GetJoiningRole returns the role of the nodes that a join token of role r creates, or "" if r is no token's role.
+func (r Role) GetJoiningRole() Role {
+	return map[Role]Role{RoleJoiner: RoleWorker, RoleRouterJoiner: RoleRouter}[r]
+}
 
 // ListViewerRoles returns the roles that may read the fleet's state, followed by others.
 func ListViewerRoles(others ...Role) []Role { return append(ListReleaserRoles(RoleViewer), others...) }

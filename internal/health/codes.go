@@ -46,6 +46,7 @@ var (
 	workerSlow                = Code{"worker_slow", warning, "`gulmora node list` has each worker's speed. If the same workers recur, run `gulmora node drain` and check their hardware."}
 	workerDiskFailed          = Code{"worker_disk_failed", warning, "They serve what they have, but cannot take a release. Free space, or repair the disk."}
 	identityShared            = Code{"identity_shared", warning, "Stop the copy, and give its machine an identity of its own with `gulmora node add` or a join token."}
+	engineChanged             = Code{"engine_changed", warning, "Their answers may differ from the others' under one epoch. Return to the earlier image, or accept the new engine with the next rollout."}
 	capacityLow               = Code{"capacity_low", warning, "Wait for loading workers, and repair, undrain or remove the others. Below 70%, rollouts and rollbacks stall."}
 	utilizationHigh           = Code{"utilization_high", warning, "Add workers, or limit the busiest keys."}
 	rejectionRateHigh         = Code{"rejection_rate_high", warning, "If this began with a rollout, run `gulmora rollout undo`. Otherwise the routers' usage records name the key."}
@@ -69,7 +70,7 @@ const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`.
 func ListFleetCodes() []Code {
 	return []Code{
 		recovering, controlStateLost, noVersion, siteLost, witnessQuorumLost, clientCertificateExpired, streamsStalled, errorRateHigh,
-		healthUnknown, controlNodeDown, controlNotRedundant, foreignRecord, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, workerSlow, capacityLow, utilizationHigh,
+		healthUnknown, controlNodeDown, controlNotRedundant, foreignRecord, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, engineChanged, workerSlow, capacityLow, utilizationHigh,
 		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, clientCertificateExpiring, usageDiskFilling, usageRecordsLost,
 	}
 }

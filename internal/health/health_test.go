@@ -54,6 +54,7 @@ func TestDiagnoseFleet(t *testing.T) {
 		{`swaps {mismatch: "a swap on w differed"}`, `swap_mismatched: .* because a swap on w differed.`},
 		{`nodes {name: "w" role: "worker" disk_error: "read-only file system"}`, `worker_disk_failed: .* on 1 of 1 worker: w: "read-only file system"`},
 		{`nodes {name: "r" role: "router" address: "a:1" duplicate_address: "b:1"}`, `identity_shared: .*r: "a second process was refused, whose configured address is b:1"`},
+		{`nodes {name: "w" role: "worker" engine_build: "vllm:2" engine_changed: true} nodes {name: "x" role: "worker" engine_build: "vllm:1"}`, `engine_changed: .* 1 of 2 workers: w: "vllm:2"`},
 		{`nodes {name: "w" role: "worker" slow: true inter_token_seconds: 0.05 relative_speed: 0.5}`, `worker_slow: .*w: "50ms/token, 50% of their speed"`},
 		{`sites {name: "a" registered_slots: 100 serving_slots: 80 active_streams: 73}`, `utilization_high: .*73 of 80.*`},
 		{`sites {name: "a" registered_slots: 100 serving_slots: 0} sites {name: "b" registered_slots: 100}`, `capacity_low: .*: a \(0 of 100\)\.`},

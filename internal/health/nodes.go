@@ -198,6 +198,12 @@ func (d *diagnosis) checkWorkers() {
 	d.addNodeProblem(workerDown, describePart(down, workers, "worker")+" unreachable", down)
 	addProblem(workerFailed, "An error prevents serving", workers.selectStates(controlv1.NodeState_NODE_STATE_FAILED))
 	addProblem(engineStalled, "The engine produces no output", workers.selectStates(controlv1.NodeState_NODE_STATE_STALLED))
+	addProblem(engineChanged, "The engine has changed outside an epoch", workers.selectReasons(func(worker *controlv1.NodeStatus) string {
+		if !worker.GetEngineChanged() {
+			return ""
+		}
+		return worker.GetEngineBuild()
+	}))
 	addProblem(workerDiskFailed, "The disk is full or accepts no writes", workers.selectReasons((*controlv1.NodeStatus).GetDiskError))
 	addProblem(workerSlow, "The engine is much slower than comparable ones", workers.selectReasons(func(worker *controlv1.NodeStatus) string {
 		switch {

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/file/yamlfile"
-	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/fingerprint"
 )
 
@@ -68,23 +66,13 @@ func RenderJoinedConfig(directory string, configContent []byte) ([]byte, core.No
 	if err != nil {
 		return nil, "", err
 	}
-	// The worker section may have keys that this binary no longer accepts.
-	var old struct {
-		Role   core.Role      `yaml:"role"`
-		Common node.Config    `yaml:",inline"`
-		Worker map[string]any `yaml:"worker"`
+	_, entry, err := parseNodeConfig(configContent)
+	if err == nil && entry.Role != core.RoleWorker {
+		err = fmt.Errorf("role is %q, expected worker", entry.Role)
 	}
-	if err := yamlfile.Decode(configContent, &old); err != nil {
+	if err != nil {
 		return nil, "", fmt.Errorf("the worker's configuration: %w", err)
 	}
-	slotCount, hasSlots := old.Worker["slots"].(int)
-	if old.Role != core.RoleWorker || !hasSlots {
-		return nil, "", fmt.Errorf("the configuration has role %q and worker.slots %v, expected a file that `gulmora join` wrote", old.Role, old.Worker["slots"])
-	}
-	machine := old.Common
-	content, _, err := description.renderConfig(Node{
-		Member: core.Member{Name: machine.Name, Role: old.Role, Site: machine.Site, Address: machine.Address, SlotCount: slotCount},
-		Listen: machine.Listen, AdminListen: machine.AdminListen, DataDir: machine.DataDir, Network: machine.Network,
-	}, description.listControls())
-	return content, machine.Name, err
+	content, _, err := description.renderConfig(entry, description.listControls())
+	return content, entry.Name, err
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -23,12 +22,12 @@ const (
 	MaxTokenBytes = 1 << 20
 )
 
-// Token is what a new machine needs to become a worker. Its text is compressed YAML in base64.
+// Token is what a new machine needs to become a worker or a router. Its text is compressed YAML in base64.
 type Token struct {
-	// Credential has the joiner role. Its certificate sets the token's name, site
+	// Credential has a joiner role. Its certificate sets the token's name, role, site
 	// and expiry, and its authorities identify the fleet.
 	Credential pki.PEM `yaml:"credential"`
-	// Fleet has only the control nodes and the workers' settings.
+	// Fleet has only the control nodes and, if the token is from the fleet directory, the settings of its role.
 	Fleet Description `yaml:"fleet"`
 }
 
@@ -40,10 +39,11 @@ func CreateToken(directory string, identity pki.Identity, lifetime time.Duration
 		if err != nil {
 			return err
 		}
-		controls := slices.DeleteFunc(description.Nodes, func(entry Node) bool { return entry.Role != core.RoleControl })
-		token.Fleet = Description{DataRoot: description.DataRoot, LogLevel: description.LogLevel, Worker: description.Worker}
-		for _, control := range controls {
-			token.Fleet.Nodes = append(token.Fleet.Nodes, Node{Member: control.Member})
+		token.Fleet = Description{DataRoot: description.DataRoot, LogLevel: description.LogLevel, Nodes: listNodes(description.listControls())}
+		if identity.Role.GetJoiningRole() == core.RoleRouter {
+			token.Fleet.Router = description.Router
+		} else {
+			token.Fleet.Worker = description.Worker
 		}
 		authority, err := loadTrustedAuthority(directory)
 		if err != nil {
@@ -56,6 +56,19 @@ func CreateToken(directory string, identity pki.Identity, lifetime time.Duration
 		return "", err
 	}
 	return token.Encode()
+}
+
+// NewToken returns a token without settings.
+func NewToken(credential pki.PEM, controls []core.Member) Token {
+	return Token{Credential: credential, Fleet: Description{Nodes: listNodes(controls)}}
+}
+
+func listNodes(members []core.Member) []Node {
+	nodes := make([]Node, len(members))
+	for index, member := range members {
+		nodes[index].Member = member
+	}
+	return nodes
 }
 
 // Encode returns the token's text.

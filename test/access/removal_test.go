@@ -3,7 +3,6 @@ package access_test
 import (
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -96,28 +95,4 @@ func TestRemovedWorkerJoinsAgainWithANewKeyAndServes(t *testing.T) {
 		f.waitForNode(`joined .*initial ready`)
 		stop()
 	}
-}
-
-func TestEphemeralWorkerThatDiesIsUnregisteredAndOneThatWasPausedReturns(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, 1)
-	token, addresses := f.createToken("1h"), nodetest.ReserveAddresses(t, 2)
-	var processes []*os.Process
-	for index, name := range []string{"killed", "paused"} {
-		worker := f.NewCommand(t.Context(), "join", "--ephemeral", "--token-file", token.path, "--name", name, "--address", addresses[index], "--dir", t.TempDir())
-		require.NoError(t, worker.Start())
-		t.Cleanup(func() { _ = worker.Wait() })
-		processes = append(processes, worker.Process)
-		f.waitForNode(name + ` .*initial ready`)
-	}
-	f.run("model push %s --name v2", f.generateWeights())
-	require.NoError(t, processes[0].Kill())
-	require.NoError(t, processes[1].Signal(syscall.SIGSTOP))
-	f.waitForNode(`killed .*unreachable`)
-
-	f.run("join --ephemeral --no-start --token-file %s --name successor --address %s --dir %s", token.path, addresses[0], t.TempDir())
-	f.run("rollout start v2 --deadline 1m")
-	require.NotRegexp(t, "killed|paused", f.run("node list"))
-	require.NoError(t, processes[1].Signal(syscall.SIGCONT))
-	f.waitForNode(`paused .*v2 ready`)
 }

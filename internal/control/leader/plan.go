@@ -252,7 +252,7 @@ func (s step) proposeJoins() {
 		}
 	}
 	if len(join.Workers) > 0 {
-		s.lastJoinAt = s.now
+		s.lastJoinAt, join.ReplacedWorkers = s.now, s.listReplacedWorkers(join.GetWorkers())
 		s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_CompleteJoin{CompleteJoin: join}}})
 	}
 }

@@ -42,7 +42,7 @@ type Registrant struct {
 	Incarnation uint64
 	// HasOtherProcess means that another process with the name answers at the registered address.
 	HasOtherProcess bool
-	// NewKeySha256 is the key that a joined worker wants in place of its registered one, or nil.
+	// NewKeySha256 is the key that a joined node wants in place of its registered one, or nil.
 	NewKeySha256 []byte
 }
 
@@ -54,6 +54,9 @@ func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registr
 		return
 	}
 	register := request.GetCommand().GetRegisterNode()
+	if register.GetMember() != nil && c.state.GetClusterVersion() < core.ClusterVersion6 {
+		register.Member.EngineBuild = ""
+	}
 	findEntry := func() *controlv1.Member {
 		return controlapi.FindMember(c.state.GetDesiredState().GetRegistry(), register.GetMember().GetName())
 	}
@@ -80,6 +83,10 @@ func (l *leader) checkRegistration(register *controlv1.RegisterNode, existing *c
 	}
 	now := l.readClock()
 	isCurrent, err = l.state.CheckRegistration(register)
+	var addressError error
+	if register.GetJoin() {
+		addressError = l.checkAddressHolders(register.GetMember(), now)
+	}
 	switch {
 	case isReplacement && caller.HasOtherProcess:
 		delete(l.identities.absences, existing.GetName())
@@ -88,8 +95,8 @@ func (l *leader) checkRegistration(register *controlv1.RegisterNode, existing *c
 	case err != nil && existing != nil && !register.GetJoin() && !slices.Equal(existing.GetKeySha256(), register.GetMember().GetKeySha256()):
 		return false, RejectionError{fmt.Errorf("the name %s belongs to another machine, a %s at %s, which has replaced this one: stop this process, or join under another name with an empty --dir",
 			existing.GetName(), existing.GetRole(), existing.GetAddress())}
-	case err != nil && l.isAboutToDepart(l.state.FindAddressHolder(register.GetMember()), now):
-		return false, fmt.Errorf("waiting for the ephemeral worker at this address to leave: %w", err)
+	case addressError != nil && (existing == nil || isReplacement):
+		return false, addressError
 	case err != nil:
 		return false, RejectionError{err}
 	case isReplacement:
@@ -110,7 +117,7 @@ func (l *leader) checkKeyReplacement(register *controlv1.RegisterNode, existing 
 	if isCurrent, err = l.checkRegistration(register, existing, caller); err != nil {
 		return false, err
 	} else if !isCurrent {
-		return false, RejectionError{fmt.Errorf("worker %s must register before it replaces its key", register.GetMember().GetName())}
+		return false, RejectionError{fmt.Errorf("node %s must register before it replaces its key", register.GetMember().GetName())}
 	}
 	register.Member.KeySha256, register.Member.Ephemeral = caller.NewKeySha256, existing.GetEphemeral()
 	register.Join, register.Replaced, register.KeepsMachine = true, existing, l.state.GetClusterVersion() >= core.ClusterVersion5

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"crypto/rand"
+	"fmt"
 	"slices"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -18,8 +19,41 @@ func (s step) proposeRevocations() {
 	}
 }
 
-// ListAbsentWorkers returns the ephemeral workers that the running routers of their sites
-// have not reported for replacementDelay. The caller repeats it within maxAbsenceCheckGap.
+// listReplacedWorkers returns, for each ephemeral worker of joiningNames, the largest ephemeral worker of its site
+// that is in the gate, has no more slots, and is in no router's report. So a site's total in the gate does not fall.
+func (s step) listReplacedWorkers(joiningNames []string) (names []string) {
+	if s.state.GetClusterVersion() < core.ClusterVersion6 {
+		return nil
+	}
+	for _, name := range joiningNames {
+		joining := controlapi.FindMember(s.getRegistry(), name)
+		if !joining.GetEphemeral() || joining.GetLeaving() {
+			continue
+		}
+		var replaced *controlv1.Member
+		reported := s.indexReportedWorkers(joining.GetSite(), s.now)
+		for _, worker := range s.getRegistry().GetMembers() {
+			isDead := worker.GetSite() == joining.GetSite() && reported != nil && !reported[worker.GetName()]
+			if isDead && s.awaitsReplacement(worker) && worker.GetSlots() <= joining.GetSlots() && worker.GetSlots() > replaced.GetSlots() && !slices.Contains(names, worker.GetName()) {
+				replaced = worker
+			}
+		}
+		if replaced != nil {
+			names = append(names, replaced.GetName())
+		}
+	}
+	return names
+}
+
+// awaitsReplacement reports whether worker is ephemeral, and would stay registered after its death until another enters the gate.
+// Before the first epoch no worker is joining, so none would replace it.
+func (l *leader) awaitsReplacement(worker *controlv1.Member) bool {
+	return worker.GetEphemeral() && !worker.GetJoining() && !worker.GetLeaving() &&
+		l.state.GetDesiredState().GetEpoch() > 0 && l.state.GetClusterVersion() >= core.ClusterVersion6
+}
+
+// ListAbsentWorkers returns the ephemeral workers that need no replacement, and that the running routers
+// of their sites have not reported for replacementDelay. The caller repeats it within maxAbsenceCheckGap.
 func (c *Coordinator) ListAbsentWorkers() (workers []*controlv1.Member) {
 	l := c.leader
 	if l == nil || c.state.IsRecovering() || c.CheckHistory(nil) != nil {
@@ -35,7 +69,7 @@ func (c *Coordinator) ListAbsentWorkers() (workers []*controlv1.Member) {
 			reported = l.indexReportedWorkers(worker.GetSite(), now)
 			reportedBySite[worker.GetSite()] = reported
 		}
-		if l.identities.trackAbsence(worker.GetName(), reported != nil && !reported[worker.GetName()], now) {
+		if l.identities.trackAbsence(worker.GetName(), reported != nil && !reported[worker.GetName()], now) && !l.awaitsReplacement(worker) {
 			workers = append(workers, worker)
 		}
 	}
@@ -92,11 +126,12 @@ func (c *Coordinator) RemoveAbsentWorker(worker *controlv1.Member) {
 	})
 }
 
-// isAboutToDepart reports whether member, which may be nil, is an ephemeral worker that leaves the registry without an operator.
-func (l *leader) isAboutToDepart(member *controlv1.Member, now clock.Instant) bool {
-	if !member.GetEphemeral() {
-		return false
+// checkAddressHolders returns an error, after which the caller repeats its join, while an ephemeral worker keeps member from its address.
+func (l *leader) checkAddressHolders(member *controlv1.Member, now clock.Instant) error {
+	for _, holder := range l.state.ListAddressHolders(member) {
+		if holder.GetEphemeral() && (l.state.GetClusterVersion() < core.ClusterVersion6 || l.indexReportedWorkers(holder.GetSite(), now)[holder.GetName()]) {
+			return fmt.Errorf("ephemeral worker %s has the address %s: waiting for it to stop", holder.GetName(), holder.GetAddress())
+		}
 	}
-	reported := l.indexReportedWorkers(member.GetSite(), now)
-	return member.GetLeaving() || reported == nil && l.awaitsFirstReports(now) || reported != nil && !reported[member.GetName()]
+	return nil
 }

@@ -170,6 +170,7 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 			status.InterTokenSeconds = sites[member.GetSite()].computeInterTokenSeconds(member.GetName())
 		}
 		status.Process, status.Joined, status.Ephemeral = report.GetProcess(), len(member.GetKeySha256()) > 0, member.GetEphemeral()
+		status.EngineBuild, status.EngineChanged = member.GetEngineBuild(), l.state.HasChangedEngine(member)
 		status.DuplicateAddress = l.identities.getDuplicateAddress(member.GetName(), now)
 		if view := l.findRunningView(member.GetName(), now); view != nil {
 			status.DiskError = view.diskError

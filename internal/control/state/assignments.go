@@ -63,6 +63,12 @@ func (t transition) completeJoin(join *controlv1.CompleteJoin) error {
 				member.Joining = false
 			}
 		}
+		// A worker that is running after all clears the mark, and keeps its links meanwhile.
+		for _, name := range join.GetReplacedWorkers() {
+			if member := controlapi.FindMember(registry, name); member.GetEphemeral() {
+				member.Leaving = true
+			}
+		}
 		return nil
 	})
 }

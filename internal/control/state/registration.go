@@ -30,10 +30,12 @@ func (s *State) CheckRegistration(register *controlv1.RegisterNode) (isCurrent b
 		err = s.checkReplacement(register, existing)
 	case !isOwner:
 		err = NewNameError(existing)
+	case register.GetJoin() && existing.GetSite() == member.GetSite() && s.GetClusterVersion() >= core.ClusterVersion6:
+		// A join does not prove possession of the private key, so it changes no entry. The node does, with the new certificate.
+		return true, ValidateMember(controlapi.DecodeMember(member))
 	case controlapi.DecodeMember(existing) == controlapi.DecodeMember(member):
-		return !existing.GetLeaving() || register.GetJoin(), nil
+		return !existing.GetLeaving() && existing.GetEngineBuild() == member.GetEngineBuild() || register.GetJoin(), nil
 	case register.GetJoin():
-		// A join does not prove possession of the private key, so it changes no entry.
 		err = newConflictError(controlapi.DecodeMember(existing))
 	case member.GetSlots() < existing.GetMinSlots() && s.GetClusterVersion() >= core.ClusterVersion5:
 		err = fmt.Errorf("worker %s replaced one with %d slots, and has only %d: set slots to %[2]d or more, or run `gulmora node remove %[1]s` and join again",
@@ -41,6 +43,9 @@ func (s *State) CheckRegistration(register *controlv1.RegisterNode) (isCurrent b
 	}
 	if err == nil && member.GetEphemeral() {
 		err = s.RequireClusterVersion(core.ClusterVersion4, "an ephemeral worker")
+	}
+	if err == nil && register.GetJoin() && hasRole(member, core.RoleRouter) {
+		err = s.RequireClusterVersion(core.ClusterVersion6, "a router that joins with a token")
 	}
 	return false, cmp.Or(err, ValidateMember(controlapi.DecodeMember(member)))
 }
@@ -68,26 +73,36 @@ func (s *State) isRemovedSite(site string) bool {
 		!slices.ContainsFunc(s.desired.GetRegistry().GetMembers(), func(member *controlv1.Member) bool { return member.GetSite() == site })
 }
 
-// FindAddressHolder returns the other node that is registered at member's address, or nil.
-func (s *State) FindAddressHolder(member *controlv1.Member) *controlv1.Member {
-	return find(s.desired.GetRegistry().GetMembers(), func(other *controlv1.Member) bool {
-		return other.GetAddress() == member.GetAddress() && other.GetName() != member.GetName()
-	})
+// ListAddressHolders returns the other nodes that are registered at member's address.
+func (s *State) ListAddressHolders(member *controlv1.Member) (holders []*controlv1.Member) {
+	for _, other := range s.desired.GetRegistry().GetMembers() {
+		if other.GetAddress() == member.GetAddress() && other.GetName() != member.GetName() {
+			holders = append(holders, other)
+		}
+	}
+	return holders
 }
 
+// checkAddressIsFree lets a node share the address of an ephemeral worker, whose entry can outlast its machine.
+// That the worker is dead is the leader's judgement. Each connection verifies its peer's name, so none reaches the wrong node.
 func (s *State) checkAddressIsFree(member *controlv1.Member) error {
-	if other := s.FindAddressHolder(member); other != nil {
-		return fmt.Errorf("node %s has the address %s: choose another, or run `gulmora node remove %[1]s` first", other.GetName(), other.GetAddress())
+	for _, other := range s.ListAddressHolders(member) {
+		if !other.GetEphemeral() || s.GetClusterVersion() < core.ClusterVersion6 {
+			return fmt.Errorf("node %s has the address %s: choose another, or run `gulmora node remove %[1]s` first", other.GetName(), other.GetAddress())
+		}
 	}
 	return nil
 }
 
 // checkReplacement keeps a token from lowering the capacity that the gate requires of a site.
-// That the replaced worker is dead is the leader's judgement.
+// That the replaced worker is dead is the leader's judgement. A router can replace only its own key,
+// because it may be a witness, and no judgement may let two processes vote under one name.
 func (s *State) checkReplacement(register *controlv1.RegisterNode, existing *controlv1.Member) error {
 	member := register.GetMember()
 	switch {
-	case !register.GetJoin() || !hasRole(existing, core.RoleWorker) || existing.GetSite() != member.GetSite() || !proto.Equal(existing, register.GetReplaced()):
+	case hasRole(existing, core.RoleRouter) && hasRole(member, core.RoleRouter) && !register.GetKeepsMachine():
+		return fmt.Errorf("router %s has another key, and a token replaces no router: if its directory is lost, make sure that it has stopped, and run `gulmora node remove %[1]s`", existing.GetName())
+	case !register.GetJoin() || !hasRole(existing, core.RoleWorker) && !register.GetKeepsMachine() || existing.GetRole() != member.GetRole() || existing.GetSite() != member.GetSite() || !proto.Equal(existing, register.GetReplaced()):
 		return NewNameError(existing)
 	case member.GetSlots() < existing.GetSlots():
 		return fmt.Errorf("worker %s has %d slots, and its replacement only %d: join with --slots %[2]d or more, or run `gulmora node remove %[1]s` first",
@@ -103,6 +118,7 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 		return err
 	}
 	member := register.GetMember()
+	t.recordEngineBaseline(member.GetEngineBuild())
 	if register.GetLeave() {
 		t.recordDeparture(controlapi.FindMember(t.desired.GetRegistry(), member.GetName()))
 		return t.deleteMembers(member.GetName())
@@ -135,6 +151,7 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 			existing.MinSlots = existing.GetSlots()
 		}
 		existing.Site, existing.Address, existing.Slots, existing.Leaving = member.GetSite(), member.GetAddress(), member.GetSlots(), false
+		existing.EngineBuild = member.GetEngineBuild()
 		undrainEmptySites(registry)
 		return nil
 	})

@@ -29,6 +29,12 @@ func (c *Client) GetAccess(ctx context.Context) (*controlv1.Access, error) {
 	return response.GetAccess(), err
 }
 
+// SignJoinToken returns a certificate of the recorded join token called name, and the trusted authorities, as PEM.
+func (c *Client) SignJoinToken(ctx context.Context, name string, publicKey []byte) (certificate, authorities []byte, err error) {
+	response, err := callOperator(ctx, c, 0, controlv1connect.OperatorServiceClient.SignJoinToken, &controlv1.SignJoinTokenRequest{Name: name, PublicKey: publicKey})
+	return response.GetCertificate(), response.GetAuthorities(), err
+}
+
 // GetChanges returns the audit log, oldest first.
 func (c *Client) GetChanges(ctx context.Context) ([]*controlv1.Change, error) {
 	response, err := callOperator(ctx, c, 0, controlv1connect.OperatorServiceClient.GetChanges, &controlv1.GetChangesRequest{})

@@ -836,7 +836,9 @@ type Member struct {
 	// The slots of the dead worker that this one replaced, which it cannot lower. 0 below cluster version 5.
 	MinSlots int64 `protobuf:"varint,100,opt,name=min_slots,json=minSlots,proto3" json:"min_slots,omitempty"`
 	// The worker runs a reference engine and serves nothing. The gate ignores it.
-	Reference     bool `protobuf:"varint,60,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference bool `protobuf:"varint,60,opt,name=reference,proto3" json:"reference,omitempty"`
+	// What the worker's machine or image calls its engine, or empty. Empty below cluster version 6.
+	EngineBuild   string `protobuf:"bytes,190,opt,name=engine_build,json=engineBuild,proto3" json:"engine_build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *Member) GetReference() bool {
 		return x.Reference
 	}
 	return false
+}
+
+func (x *Member) GetEngineBuild() string {
+	if x != nil {
+		return x.EngineBuild
+	}
+	return ""
 }
 
 // RemovedVersion is the tombstone of a version. It keeps the name bound to the digest.
@@ -1138,7 +1147,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0fremoved_members\x18\x03 \x03(\tR\x0eremovedMembers\x12/\n" +
 	"\x13removed_credentials\x18\x04 \x03(\tR\x12removedCredentials\x12$\n" +
 	"\x0ekeeps_api_keys\x18\x05 \x01(\bR\fkeepsApiKeys\x12%\n" +
-	"\x0ekeeps_versions\x18\x06 \x01(\bR\rkeepsVersions\"\xba\x02\n" +
+	"\x0ekeeps_versions\x18\x06 \x01(\bR\rkeepsVersions\"\xde\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1152,7 +1161,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\tephemeral\x18Z \x01(\bR\tephemeral\x12\x18\n" +
 	"\aleaving\x18[ \x01(\bR\aleaving\x12\x1b\n" +
 	"\tmin_slots\x18d \x01(\x03R\bminSlots\x12\x1c\n" +
-	"\treference\x18< \x01(\bR\treference\"d\n" +
+	"\treference\x18< \x01(\bR\treference\x12\"\n" +
+	"\fengine_build\x18\xbe\x01 \x01(\tR\vengineBuild\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +

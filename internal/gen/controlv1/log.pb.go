@@ -1194,10 +1194,12 @@ func (x *SetWithdrawnSites) GetSites() []string {
 
 // CompleteJoin clears Member.joining.
 type CompleteJoin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workers       []string               `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Workers []string               `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
+	// The dead ephemeral workers that these replace in the gate. Empty below cluster version 6.
+	ReplacedWorkers []string `protobuf:"bytes,190,rep,name=replaced_workers,json=replacedWorkers,proto3" json:"replaced_workers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CompleteJoin) Reset() {
@@ -1233,6 +1235,13 @@ func (*CompleteJoin) Descriptor() ([]byte, []int) {
 func (x *CompleteJoin) GetWorkers() []string {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *CompleteJoin) GetReplacedWorkers() []string {
+	if x != nil {
+		return x.ReplacedWorkers
 	}
 	return nil
 }
@@ -1463,9 +1472,11 @@ type Snapshot struct {
 	// The sites that were removed during or after a recovery, whose nodes removed_nodes may therefore lack. Sorted. Empty below cluster version 5.
 	RemovedSites []string `protobuf:"bytes,141,rep,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
 	// As Registry.name_bindings, for the names whose tombstones were dropped or that only a lost log had. Empty below cluster version 5.
-	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NameBindings map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Absent until a worker with an engine_build registers.
+	EngineBaseline *EngineBaseline `protobuf:"bytes,190,opt,name=engine_baseline,json=engineBaseline,proto3" json:"engine_baseline,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1648,6 +1659,13 @@ func (x *Snapshot) GetRemovedSites() []string {
 func (x *Snapshot) GetNameBindings() map[uint64]uint64 {
 	if x != nil {
 		return x.NameBindings
+	}
+	return nil
+}
+
+func (x *Snapshot) GetEngineBaseline() *EngineBaseline {
+	if x != nil {
+		return x.EngineBaseline
 	}
 	return nil
 }
@@ -1980,6 +1998,60 @@ func (x *Recovery) GetStoppedRouters() []string {
 	return nil
 }
 
+// EngineBaseline is the values of Member.engine_build with which an epoch began.
+type EngineBaseline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Sorted.
+	Builds        []string `protobuf:"bytes,2,rep,name=builds,proto3" json:"builds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EngineBaseline) Reset() {
+	*x = EngineBaseline{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EngineBaseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EngineBaseline) ProtoMessage() {}
+
+func (x *EngineBaseline) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EngineBaseline.ProtoReflect.Descriptor instead.
+func (*EngineBaseline) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EngineBaseline) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EngineBaseline) GetBuilds() []string {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
@@ -2071,9 +2143,10 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x11SetWithdrawnSites\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutId\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"(\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"T\n" +
 	"\fCompleteJoin\x12\x18\n" +
-	"\aworkers\x18\x01 \x03(\tR\aworkers\".\n" +
+	"\aworkers\x18\x01 \x03(\tR\aworkers\x12*\n" +
+	"\x10replaced_workers\x18\xbe\x01 \x03(\tR\x0freplacedWorkers\".\n" +
 	"\aPreload\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"\xd2\x03\n" +
@@ -2091,7 +2164,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xd9\v\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xa7\f\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -2116,7 +2189,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x12suspension_indexes\x18\xa2\x01 \x03(\v23.gulmora.control.v1.Snapshot.SuspensionIndexesEntryR\x11suspensionIndexes\x121\n" +
 	"\x14witness_change_index\x18\xa3\x01 \x01(\x04R\x12witnessChangeIndex\x12$\n" +
 	"\rremoved_sites\x18\x8d\x01 \x03(\tR\fremovedSites\x12T\n" +
-	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Snapshot.NameBindingsEntryR\fnameBindings\x1aD\n" +
+	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Snapshot.NameBindingsEntryR\fnameBindings\x12L\n" +
+	"\x0fengine_baseline\x18\xbe\x01 \x01(\v2\".gulmora.control.v1.EngineBaselineR\x0eengineBaseline\x1aD\n" +
 	"\x16SiteChangeIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
@@ -2157,7 +2231,10 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	" \x01(\bR\x15isBackupInReplacedLog\x12I\n" +
 	"\x11restored_registry\x18\v \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10restoredRegistry\x12%\n" +
 	"\x0erestored_nodes\x18\f \x03(\tR\rrestoredNodes\x12(\n" +
-	"\x0fstopped_routers\x18\xa0\x01 \x03(\tR\x0estoppedRoutersB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"\x0fstopped_routers\x18\xa0\x01 \x03(\tR\x0estoppedRouters\">\n" +
+	"\x0eEngineBaseline\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06builds\x18\x02 \x03(\tR\x06buildsB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_log_proto_rawDescOnce sync.Once
@@ -2171,7 +2248,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
@@ -2194,35 +2271,36 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Holder)(nil),                // 18: gulmora.control.v1.Holder
 	(*CommandResult)(nil),         // 19: gulmora.control.v1.CommandResult
 	(*Recovery)(nil),              // 20: gulmora.control.v1.Recovery
-	nil,                           // 21: gulmora.control.v1.AssignWorkers.ChangesEntry
-	nil,                           // 22: gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	nil,                           // 23: gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	nil,                           // 24: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	nil,                           // 25: gulmora.control.v1.Snapshot.SuspensionIndexesEntry
-	nil,                           // 26: gulmora.control.v1.Snapshot.NameBindingsEntry
-	(*Action)(nil),                // 27: gulmora.control.v1.Action
-	(*Command)(nil),               // 28: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),           // 29: gulmora.control.v1.UpdateSwaps
-	(*UpdateReferences)(nil),      // 30: gulmora.control.v1.UpdateReferences
-	(*SetWitnesses)(nil),          // 31: gulmora.control.v1.SetWitnesses
-	(*SetExtensionLimit)(nil),     // 32: gulmora.control.v1.SetExtensionLimit
-	(*RecordSeal)(nil),            // 33: gulmora.control.v1.RecordSeal
-	(*SuspendSites)(nil),          // 34: gulmora.control.v1.SuspendSites
-	(*BlockHolder)(nil),           // 35: gulmora.control.v1.BlockHolder
-	(*Renewal)(nil),               // 36: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 38: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 39: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 40: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 41: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 42: gulmora.control.v1.Change
-	(*Member)(nil),                // 43: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 44: gulmora.control.v1.EpochRecord
-	(*Registry)(nil),              // 45: gulmora.control.v1.Registry
+	(*EngineBaseline)(nil),        // 21: gulmora.control.v1.EngineBaseline
+	nil,                           // 22: gulmora.control.v1.AssignWorkers.ChangesEntry
+	nil,                           // 23: gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	nil,                           // 24: gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	nil,                           // 25: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	nil,                           // 26: gulmora.control.v1.Snapshot.SuspensionIndexesEntry
+	nil,                           // 27: gulmora.control.v1.Snapshot.NameBindingsEntry
+	(*Action)(nil),                // 28: gulmora.control.v1.Action
+	(*Command)(nil),               // 29: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 30: gulmora.control.v1.UpdateSwaps
+	(*UpdateReferences)(nil),      // 31: gulmora.control.v1.UpdateReferences
+	(*SetWitnesses)(nil),          // 32: gulmora.control.v1.SetWitnesses
+	(*SetExtensionLimit)(nil),     // 33: gulmora.control.v1.SetExtensionLimit
+	(*RecordSeal)(nil),            // 34: gulmora.control.v1.RecordSeal
+	(*SuspendSites)(nil),          // 35: gulmora.control.v1.SuspendSites
+	(*BlockHolder)(nil),           // 36: gulmora.control.v1.BlockHolder
+	(*Renewal)(nil),               // 37: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 39: gulmora.control.v1.BakeEvidence
+	(*ServingState)(nil),          // 40: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 41: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 42: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 43: gulmora.control.v1.Change
+	(*Member)(nil),                // 44: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 45: gulmora.control.v1.EpochRecord
+	(*Registry)(nil),              // 46: gulmora.control.v1.Registry
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	27, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	28, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	28, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	29, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
@@ -2236,47 +2314,48 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	13, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
 	16, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	29, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
-	30, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
+	30, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	31, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
 	11, // 17: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
-	31, // 18: gulmora.control.v1.Entry.set_witnesses:type_name -> gulmora.control.v1.SetWitnesses
-	32, // 19: gulmora.control.v1.Entry.set_extension_limit:type_name -> gulmora.control.v1.SetExtensionLimit
-	33, // 20: gulmora.control.v1.Entry.record_seal:type_name -> gulmora.control.v1.RecordSeal
-	34, // 21: gulmora.control.v1.Entry.suspend_sites:type_name -> gulmora.control.v1.SuspendSites
-	35, // 22: gulmora.control.v1.Entry.block_holder:type_name -> gulmora.control.v1.BlockHolder
+	32, // 18: gulmora.control.v1.Entry.set_witnesses:type_name -> gulmora.control.v1.SetWitnesses
+	33, // 19: gulmora.control.v1.Entry.set_extension_limit:type_name -> gulmora.control.v1.SetExtensionLimit
+	34, // 20: gulmora.control.v1.Entry.record_seal:type_name -> gulmora.control.v1.RecordSeal
+	35, // 21: gulmora.control.v1.Entry.suspend_sites:type_name -> gulmora.control.v1.SuspendSites
+	36, // 22: gulmora.control.v1.Entry.block_holder:type_name -> gulmora.control.v1.BlockHolder
 	10, // 23: gulmora.control.v1.Entry.revoke_nodes:type_name -> gulmora.control.v1.RevokeNodes
 	12, // 24: gulmora.control.v1.Entry.set_withdrawn_sites:type_name -> gulmora.control.v1.SetWithdrawnSites
-	36, // 25: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	37, // 26: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	37, // 27: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	37, // 28: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	21, // 29: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	38, // 30: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	39, // 31: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	22, // 32: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	23, // 33: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	40, // 34: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	37, // 25: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	38, // 26: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	38, // 27: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	38, // 28: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	22, // 29: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	39, // 30: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	40, // 31: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	23, // 32: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	24, // 33: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	41, // 34: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
 	18, // 35: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	41, // 36: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	42, // 36: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
 	19, // 37: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	37, // 38: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	38, // 38: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
 	20, // 39: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	37, // 40: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	42, // 41: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	43, // 42: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	24, // 43: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	25, // 44: gulmora.control.v1.Snapshot.suspension_indexes:type_name -> gulmora.control.v1.Snapshot.SuspensionIndexesEntry
-	26, // 45: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
-	36, // 46: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	37, // 47: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	44, // 48: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	40, // 49: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
-	45, // 50: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	38, // 40: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	43, // 41: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	44, // 42: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	25, // 43: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	26, // 44: gulmora.control.v1.Snapshot.suspension_indexes:type_name -> gulmora.control.v1.Snapshot.SuspensionIndexesEntry
+	27, // 45: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
+	21, // 46: gulmora.control.v1.Snapshot.engine_baseline:type_name -> gulmora.control.v1.EngineBaseline
+	37, // 47: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	38, // 48: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	45, // 49: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	41, // 50: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
+	46, // 51: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -2325,7 +2404,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1073,7 +1073,11 @@ type NodeStatus struct {
 	// See Member.
 	Reference bool `protobuf:"varint,111,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Whether a router may hold a lease. Absent for other roles, and during a recovery, whose log can lack a lease.
-	HasLease      *bool `protobuf:"varint,120,opt,name=has_lease,json=hasLease,proto3,oneof" json:"has_lease,omitempty"`
+	HasLease *bool `protobuf:"varint,120,opt,name=has_lease,json=hasLease,proto3,oneof" json:"has_lease,omitempty"`
+	// See Member.
+	EngineBuild string `protobuf:"bytes,190,opt,name=engine_build,json=engineBuild,proto3" json:"engine_build,omitempty"`
+	// The current epoch began without engine_build.
+	EngineChanged bool `protobuf:"varint,191,opt,name=engine_changed,json=engineChanged,proto3" json:"engine_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1262,6 +1266,20 @@ func (x *NodeStatus) GetHasLease() bool {
 	return false
 }
 
+func (x *NodeStatus) GetEngineBuild() string {
+	if x != nil {
+		return x.EngineBuild
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetEngineChanged() bool {
+	if x != nil {
+		return x.EngineChanged
+	}
+	return false
+}
+
 type GetAccessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1432,6 +1450,112 @@ func (x *GetChangesResponse) GetChanges() []*Change {
 	return nil
 }
 
+type SignJoinTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// PKIX.
+	PublicKey     []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignJoinTokenRequest) Reset() {
+	*x = SignJoinTokenRequest{}
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignJoinTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignJoinTokenRequest) ProtoMessage() {}
+
+func (x *SignJoinTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignJoinTokenRequest.ProtoReflect.Descriptor instead.
+func (*SignJoinTokenRequest) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SignJoinTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SignJoinTokenRequest) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+type SignJoinTokenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are PEM.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Authorities   []byte `protobuf:"bytes,2,opt,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignJoinTokenResponse) Reset() {
+	*x = SignJoinTokenResponse{}
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignJoinTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignJoinTokenResponse) ProtoMessage() {}
+
+func (x *SignJoinTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_operator_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignJoinTokenResponse.ProtoReflect.Descriptor instead.
+func (*SignJoinTokenResponse) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_operator_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SignJoinTokenResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *SignJoinTokenResponse) GetAuthorities() []byte {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
 var File_gulmora_control_v1_operator_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
@@ -1547,7 +1671,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x122\n" +
-	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xe3\x06\n" +
+	"\x15verified_worker_count\x18\x04 \x01(\x03R\x13verifiedWorkerCount\"\xaf\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1573,7 +1697,9 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x11duplicate_address\x18] \x01(\tR\x10duplicateAddress\x12=\n" +
 	"\tnext_load\x18n \x01(\v2 .gulmora.control.v1.LoadForecastR\bnextLoad\x12\x1c\n" +
 	"\treference\x18o \x01(\bR\treference\x12 \n" +
-	"\thas_lease\x18x \x01(\bH\x03R\bhasLease\x88\x01\x01B\n" +
+	"\thas_lease\x18x \x01(\bH\x03R\bhasLease\x88\x01\x01\x12\"\n" +
+	"\fengine_build\x18\xbe\x01 \x01(\tR\vengineBuild\x12&\n" +
+	"\x0eengine_changed\x18\xbf\x01 \x01(\bR\rengineChangedB\n" +
 	"\n" +
 	"\b_runningB\x16\n" +
 	"\x14_inter_token_secondsB\x11\n" +
@@ -1586,13 +1712,20 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x13pending_revocations\x18Z \x03(\tR\x12pendingRevocations\"\x13\n" +
 	"\x11GetChangesRequest\"J\n" +
 	"\x12GetChangesResponse\x124\n" +
-	"\achanges\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges*\xa3\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ChangeR\achanges\"I\n" +
+	"\x14SignJoinTokenRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"[\n" +
+	"\x15SignJoinTokenResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
+	"\vauthorities\x18\x02 \x01(\fR\vauthorities*\xa3\x01\n" +
 	"\fHistoryState\x12\x1d\n" +
 	"\x19HISTORY_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19HISTORY_STATE_UNCONFIRMED\x10\x01\x12\x1b\n" +
 	"\x17HISTORY_STATE_CONFIRMED\x10\x02\x12 \n" +
 	"\x1cHISTORY_STATE_NEEDS_OVERRIDE\x10\x03\x12\x16\n" +
-	"\x12HISTORY_STATE_LOST\x10\x042\xd3\x03\n" +
+	"\x12HISTORY_STATE_LOST\x10\x042\xb9\x04\n" +
 	"\x0fOperatorService\x12R\n" +
 	"\aExecute\x12\".gulmora.control.v1.ExecuteRequest\x1a#.gulmora.control.v1.ExecuteResponse\x12X\n" +
 	"\tGetStatus\x12$.gulmora.control.v1.GetStatusRequest\x1a%.gulmora.control.v1.GetStatusResponse\x12[\n" +
@@ -1600,7 +1733,8 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"GetHistory\x12%.gulmora.control.v1.GetHistoryRequest\x1a&.gulmora.control.v1.GetHistoryResponse\x12X\n" +
 	"\tGetAccess\x12$.gulmora.control.v1.GetAccessRequest\x1a%.gulmora.control.v1.GetAccessResponse\x12[\n" +
 	"\n" +
-	"GetChanges\x12%.gulmora.control.v1.GetChangesRequest\x1a&.gulmora.control.v1.GetChangesResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
+	"GetChanges\x12%.gulmora.control.v1.GetChangesRequest\x1a&.gulmora.control.v1.GetChangesResponse\x12d\n" +
+	"\rSignJoinToken\x12(.gulmora.control.v1.SignJoinTokenRequest\x1a).gulmora.control.v1.SignJoinTokenResponseB3Z1github.com/gulmora/gulmora/internal/gen/controlv1b\x06proto3"
 
 var (
 	file_gulmora_control_v1_operator_service_proto_rawDescOnce sync.Once
@@ -1615,85 +1749,89 @@ func file_gulmora_control_v1_operator_service_proto_rawDescGZIP() []byte {
 }
 
 var file_gulmora_control_v1_operator_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_gulmora_control_v1_operator_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_gulmora_control_v1_operator_service_proto_goTypes = []any{
-	(HistoryState)(0),           // 0: gulmora.control.v1.HistoryState
-	(*ExecuteRequest)(nil),      // 1: gulmora.control.v1.ExecuteRequest
-	(*ExecuteResponse)(nil),     // 2: gulmora.control.v1.ExecuteResponse
-	(*GetStatusRequest)(nil),    // 3: gulmora.control.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),   // 4: gulmora.control.v1.GetStatusResponse
-	(*GetHistoryRequest)(nil),   // 5: gulmora.control.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),  // 6: gulmora.control.v1.GetHistoryResponse
-	(*Status)(nil),              // 7: gulmora.control.v1.Status
-	(*VersionShare)(nil),        // 8: gulmora.control.v1.VersionShare
-	(*SiteStatus)(nil),          // 9: gulmora.control.v1.SiteStatus
-	(*VersionStatus)(nil),       // 10: gulmora.control.v1.VersionStatus
-	(*NodeStatus)(nil),          // 11: gulmora.control.v1.NodeStatus
-	(*GetAccessRequest)(nil),    // 12: gulmora.control.v1.GetAccessRequest
-	(*GetAccessResponse)(nil),   // 13: gulmora.control.v1.GetAccessResponse
-	(*GetChangesRequest)(nil),   // 14: gulmora.control.v1.GetChangesRequest
-	(*GetChangesResponse)(nil),  // 15: gulmora.control.v1.GetChangesResponse
-	nil,                         // 16: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	nil,                         // 17: gulmora.control.v1.SiteStatus.TransferRatesEntry
-	(*Command)(nil),             // 18: gulmora.control.v1.Command
-	(*Rollout)(nil),             // 19: gulmora.control.v1.Rollout
-	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
-	(CutoverPhase)(0),           // 21: gulmora.control.v1.CutoverPhase
-	(*Traffic)(nil),             // 22: gulmora.control.v1.Traffic
-	(*Health)(nil),              // 23: gulmora.control.v1.Health
-	(*SwapStatus)(nil),          // 24: gulmora.control.v1.SwapStatus
-	(*ReleaseEstimate)(nil),     // 25: gulmora.control.v1.ReleaseEstimate
-	(*WitnessStatus)(nil),       // 26: gulmora.control.v1.WitnessStatus
-	(*WorkerVersion)(nil),       // 27: gulmora.control.v1.WorkerVersion
-	(*Binary)(nil),              // 28: gulmora.control.v1.Binary
-	(NodeState)(0),              // 29: gulmora.control.v1.NodeState
-	(*Process)(nil),             // 30: gulmora.control.v1.Process
-	(*LoadForecast)(nil),        // 31: gulmora.control.v1.LoadForecast
-	(*Access)(nil),              // 32: gulmora.control.v1.Access
-	(*Change)(nil),              // 33: gulmora.control.v1.Change
+	(HistoryState)(0),             // 0: gulmora.control.v1.HistoryState
+	(*ExecuteRequest)(nil),        // 1: gulmora.control.v1.ExecuteRequest
+	(*ExecuteResponse)(nil),       // 2: gulmora.control.v1.ExecuteResponse
+	(*GetStatusRequest)(nil),      // 3: gulmora.control.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 4: gulmora.control.v1.GetStatusResponse
+	(*GetHistoryRequest)(nil),     // 5: gulmora.control.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 6: gulmora.control.v1.GetHistoryResponse
+	(*Status)(nil),                // 7: gulmora.control.v1.Status
+	(*VersionShare)(nil),          // 8: gulmora.control.v1.VersionShare
+	(*SiteStatus)(nil),            // 9: gulmora.control.v1.SiteStatus
+	(*VersionStatus)(nil),         // 10: gulmora.control.v1.VersionStatus
+	(*NodeStatus)(nil),            // 11: gulmora.control.v1.NodeStatus
+	(*GetAccessRequest)(nil),      // 12: gulmora.control.v1.GetAccessRequest
+	(*GetAccessResponse)(nil),     // 13: gulmora.control.v1.GetAccessResponse
+	(*GetChangesRequest)(nil),     // 14: gulmora.control.v1.GetChangesRequest
+	(*GetChangesResponse)(nil),    // 15: gulmora.control.v1.GetChangesResponse
+	(*SignJoinTokenRequest)(nil),  // 16: gulmora.control.v1.SignJoinTokenRequest
+	(*SignJoinTokenResponse)(nil), // 17: gulmora.control.v1.SignJoinTokenResponse
+	nil,                           // 18: gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	nil,                           // 19: gulmora.control.v1.SiteStatus.TransferRatesEntry
+	(*Command)(nil),               // 20: gulmora.control.v1.Command
+	(*Rollout)(nil),               // 21: gulmora.control.v1.Rollout
+	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	(CutoverPhase)(0),             // 23: gulmora.control.v1.CutoverPhase
+	(*Traffic)(nil),               // 24: gulmora.control.v1.Traffic
+	(*Health)(nil),                // 25: gulmora.control.v1.Health
+	(*SwapStatus)(nil),            // 26: gulmora.control.v1.SwapStatus
+	(*ReleaseEstimate)(nil),       // 27: gulmora.control.v1.ReleaseEstimate
+	(*WitnessStatus)(nil),         // 28: gulmora.control.v1.WitnessStatus
+	(*WorkerVersion)(nil),         // 29: gulmora.control.v1.WorkerVersion
+	(*Binary)(nil),                // 30: gulmora.control.v1.Binary
+	(NodeState)(0),                // 31: gulmora.control.v1.NodeState
+	(*Process)(nil),               // 32: gulmora.control.v1.Process
+	(*LoadForecast)(nil),          // 33: gulmora.control.v1.LoadForecast
+	(*Access)(nil),                // 34: gulmora.control.v1.Access
+	(*Change)(nil),                // 35: gulmora.control.v1.Change
 }
 var file_gulmora_control_v1_operator_service_proto_depIdxs = []int32{
-	18, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
-	19, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
-	20, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
+	20, // 0: gulmora.control.v1.ExecuteRequest.command:type_name -> gulmora.control.v1.Command
+	21, // 1: gulmora.control.v1.ExecuteResponse.rollout:type_name -> gulmora.control.v1.Rollout
+	22, // 2: gulmora.control.v1.GetStatusRequest.wait:type_name -> google.protobuf.Duration
 	7,  // 3: gulmora.control.v1.GetStatusResponse.status:type_name -> gulmora.control.v1.Status
-	19, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
-	21, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
-	19, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
+	21, // 4: gulmora.control.v1.GetHistoryResponse.rollouts:type_name -> gulmora.control.v1.Rollout
+	23, // 5: gulmora.control.v1.Status.phase:type_name -> gulmora.control.v1.CutoverPhase
+	21, // 6: gulmora.control.v1.Status.rollout:type_name -> gulmora.control.v1.Rollout
 	9,  // 7: gulmora.control.v1.Status.sites:type_name -> gulmora.control.v1.SiteStatus
 	10, // 8: gulmora.control.v1.Status.versions:type_name -> gulmora.control.v1.VersionStatus
 	11, // 9: gulmora.control.v1.Status.nodes:type_name -> gulmora.control.v1.NodeStatus
-	22, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
-	23, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
+	24, // 10: gulmora.control.v1.Status.traffic:type_name -> gulmora.control.v1.Traffic
+	25, // 11: gulmora.control.v1.Status.health:type_name -> gulmora.control.v1.Health
 	8,  // 12: gulmora.control.v1.Status.version_shares:type_name -> gulmora.control.v1.VersionShare
-	19, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
-	19, // 14: gulmora.control.v1.Status.queued_rollout:type_name -> gulmora.control.v1.Rollout
-	24, // 15: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
-	25, // 16: gulmora.control.v1.Status.estimates:type_name -> gulmora.control.v1.ReleaseEstimate
+	21, // 13: gulmora.control.v1.Status.rolled_back:type_name -> gulmora.control.v1.Rollout
+	21, // 14: gulmora.control.v1.Status.queued_rollout:type_name -> gulmora.control.v1.Rollout
+	26, // 15: gulmora.control.v1.Status.swaps:type_name -> gulmora.control.v1.SwapStatus
+	27, // 16: gulmora.control.v1.Status.estimates:type_name -> gulmora.control.v1.ReleaseEstimate
 	0,  // 17: gulmora.control.v1.Status.history_state:type_name -> gulmora.control.v1.HistoryState
-	26, // 18: gulmora.control.v1.Status.witnesses:type_name -> gulmora.control.v1.WitnessStatus
-	16, // 19: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
-	22, // 20: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
-	17, // 21: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
-	27, // 22: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
-	28, // 23: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
-	29, // 24: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
-	30, // 25: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
-	31, // 26: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
-	32, // 27: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
-	33, // 28: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
+	28, // 18: gulmora.control.v1.Status.witnesses:type_name -> gulmora.control.v1.WitnessStatus
+	18, // 19: gulmora.control.v1.SiteStatus.received_bytes:type_name -> gulmora.control.v1.SiteStatus.ReceivedBytesEntry
+	24, // 20: gulmora.control.v1.SiteStatus.traffic:type_name -> gulmora.control.v1.Traffic
+	19, // 21: gulmora.control.v1.SiteStatus.transfer_rates:type_name -> gulmora.control.v1.SiteStatus.TransferRatesEntry
+	29, // 22: gulmora.control.v1.NodeStatus.versions:type_name -> gulmora.control.v1.WorkerVersion
+	30, // 23: gulmora.control.v1.NodeStatus.binary:type_name -> gulmora.control.v1.Binary
+	31, // 24: gulmora.control.v1.NodeStatus.state:type_name -> gulmora.control.v1.NodeState
+	32, // 25: gulmora.control.v1.NodeStatus.process:type_name -> gulmora.control.v1.Process
+	33, // 26: gulmora.control.v1.NodeStatus.next_load:type_name -> gulmora.control.v1.LoadForecast
+	34, // 27: gulmora.control.v1.GetAccessResponse.access:type_name -> gulmora.control.v1.Access
+	35, // 28: gulmora.control.v1.GetChangesResponse.changes:type_name -> gulmora.control.v1.Change
 	1,  // 29: gulmora.control.v1.OperatorService.Execute:input_type -> gulmora.control.v1.ExecuteRequest
 	3,  // 30: gulmora.control.v1.OperatorService.GetStatus:input_type -> gulmora.control.v1.GetStatusRequest
 	5,  // 31: gulmora.control.v1.OperatorService.GetHistory:input_type -> gulmora.control.v1.GetHistoryRequest
 	12, // 32: gulmora.control.v1.OperatorService.GetAccess:input_type -> gulmora.control.v1.GetAccessRequest
 	14, // 33: gulmora.control.v1.OperatorService.GetChanges:input_type -> gulmora.control.v1.GetChangesRequest
-	2,  // 34: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
-	4,  // 35: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
-	6,  // 36: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
-	13, // 37: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
-	15, // 38: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
-	34, // [34:39] is the sub-list for method output_type
-	29, // [29:34] is the sub-list for method input_type
+	16, // 34: gulmora.control.v1.OperatorService.SignJoinToken:input_type -> gulmora.control.v1.SignJoinTokenRequest
+	2,  // 35: gulmora.control.v1.OperatorService.Execute:output_type -> gulmora.control.v1.ExecuteResponse
+	4,  // 36: gulmora.control.v1.OperatorService.GetStatus:output_type -> gulmora.control.v1.GetStatusResponse
+	6,  // 37: gulmora.control.v1.OperatorService.GetHistory:output_type -> gulmora.control.v1.GetHistoryResponse
+	13, // 38: gulmora.control.v1.OperatorService.GetAccess:output_type -> gulmora.control.v1.GetAccessResponse
+	15, // 39: gulmora.control.v1.OperatorService.GetChanges:output_type -> gulmora.control.v1.GetChangesResponse
+	17, // 40: gulmora.control.v1.OperatorService.SignJoinToken:output_type -> gulmora.control.v1.SignJoinTokenResponse
+	35, // [35:41] is the sub-list for method output_type
+	29, // [29:35] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -1721,7 +1859,7 @@ func file_gulmora_control_v1_operator_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_operator_service_proto_rawDesc), len(file_gulmora_control_v1_operator_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

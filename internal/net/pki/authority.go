@@ -23,7 +23,8 @@ import (
 const (
 	// CertificateLifetime is how long a node or operator certificate is valid.
 	CertificateLifetime = 2 * 365 * 24 * time.Hour
-	authorityLifetime   = 10 * CertificateLifetime
+	// AuthorityLifetime is how long an authority is valid, and so the longest that any certificate is.
+	AuthorityLifetime = 10 * CertificateLifetime
 	// backdating lets a machine whose wall clock is behind accept a new certificate.
 	backdating = 30 * 24 * time.Hour
 	// serverName is the DNS name of every node certificate. Dialers compare the
@@ -80,7 +81,7 @@ func newAuthorityTemplate(subject pkix.Name) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:               subject,
 		NotBefore:             time.Now().Add(-backdating),
-		NotAfter:              time.Now().Add(authorityLifetime),
+		NotAfter:              time.Now().Add(AuthorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
@@ -168,6 +169,14 @@ func (a *Authority) saveTrust(files Files, role core.Role) error {
 
 // Generate returns a new key, and its certificate for identity.
 func (a *Authority) Generate(identity Identity, lifetime time.Duration) (PEM, error) {
+	return GenerateWith(func(publicKey []byte) (certificate, authorities []byte, err error) {
+		certificate, err = a.Sign(identity, publicKey, lifetime)
+		return certificate, a.bundle, err
+	})
+}
+
+// GenerateWith returns a new key, and the PEM certificate and authorities that sign returns for its PKIX public key.
+func GenerateWith(sign func(publicKey []byte) (certificate, authorities []byte, err error)) (PEM, error) {
 	key, keyPEM, err := generateKey()
 	if err != nil {
 		return PEM{}, err
@@ -176,8 +185,8 @@ func (a *Authority) Generate(identity Identity, lifetime time.Duration) (PEM, er
 	if err != nil {
 		return PEM{}, err
 	}
-	certificate, err := a.Sign(identity, publicKey, lifetime)
-	return PEM{CA: string(a.bundle), Certificate: string(certificate), Key: string(keyPEM)}, err
+	certificate, authorities, err := sign(publicKey)
+	return PEM{CA: string(authorities), Certificate: string(certificate), Key: string(keyPEM)}, err
 }
 
 // Sign returns a PEM certificate that binds identity to a PKIX public key.

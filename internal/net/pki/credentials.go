@@ -192,7 +192,7 @@ func parseRoots(bundle []byte) (roots []*x509.Certificate) {
 	return roots
 }
 
-// IsJoined reports whether the holder is a worker that joined with a token.
+// IsJoined reports whether the holder is a node that joined with a token.
 func (c *Credentials) IsJoined() bool { return IsJoined(c.getMaterial().keyPair.Leaf) }
 
 // NewTLSConfig returns a mutual TLS 1.3 configuration for either end of one connection.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 )
@@ -51,8 +52,8 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 			return Identity{}, fmt.Errorf("generation of %s: %w", identity, err)
 		}
 	}
-	if IsJoined(certificate) && identity.Role != core.RoleWorker {
-		return Identity{}, fmt.Errorf("the certificate of %s is signed by the issuer for workers", identity)
+	if IsJoined(certificate) && !slices.Contains(joinedRoles, identity.Role) {
+		return Identity{}, fmt.Errorf("the certificate of %s is signed by the issuer for workers, routers and join tokens", identity)
 	}
 	return identity, identity.validate()
 }
@@ -66,6 +67,12 @@ func ReadIdentity(files Files) (Identity, error) {
 	return ParseIdentity(chain[0])
 }
 
+// HasExpired reports whether files has a certificate that is no longer valid.
+func HasExpired(files Files) bool {
+	chain, err := readCertificates(files.Certificate)
+	return err == nil && time.Now().After(chain[0].NotAfter)
+}
+
 // HasSameHolder reports whether other differs at most in its generation.
 func (i Identity) HasSameHolder(other Identity) bool {
 	i.Generation = other.Generation
@@ -76,7 +83,7 @@ func (i Identity) HasSameHolder(other Identity) bool {
 func (i Identity) String() string { return fmt.Sprintf("%s %s", i.Role.GetDisplayName(), i.Name) }
 
 func (i Identity) validate() error {
-	if i.Role.IsNode() || i.Role == core.RoleJoiner {
+	if i.Role.IsNode() || i.Role.GetJoiningRole() != "" {
 		if err := core.ValidateName(i.Site); err != nil {
 			return fmt.Errorf("site of %s: %w", i, err)
 		}

@@ -109,12 +109,12 @@ func TestHandshakeNeedsTheSameFleetAndANodeAsServer(t *testing.T) {
 	require.ErrorContains(t, runHandshake(t, admin, issueCredentials(t, other, controlIdentity)), "unknown authority")
 }
 
-func TestWorkerIssuerIsTrustedOnlyForWorkers(t *testing.T) {
+func TestWorkerIssuerIsTrustedOnlyForNodesThatJoin(t *testing.T) {
 	authority := createAuthority(t, t.TempDir())
 	issuer := loadWorkerIssuer(t, authority)
 	require.True(t, issueCredentials(t, issuer, workerIdentity).IsJoined())
 	require.False(t, issueCredentials(t, authority, workerIdentity).IsJoined())
-	for _, identity := range []Identity{adminIdentity, controlIdentity} {
+	for _, identity := range []Identity{adminIdentity, controlIdentity, {Name: "a", Role: core.RoleOrigin, Site: "east"}, {Name: "a", Role: core.RoleViewer}} {
 		_, err := Load(issueFiles(t, issuer, identity))
 		require.ErrorContains(t, err, "issuer for workers")
 	}

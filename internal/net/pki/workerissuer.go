@@ -19,8 +19,11 @@ import (
 // workerIssuerFile is beside a control node's private key.
 const workerIssuerFile = "worker-issuer.pem"
 
+// joinedRoles are those that a worker issuer may sign. A node of cluster version 5 accepts only the first.
+var joinedRoles = []core.Role{core.RoleWorker, core.RoleRouter, core.RoleJoiner, core.RoleRouterJoiner}
+
 // deriveWorkerIssuer returns the certificate and key, as PEM, with which control
-// nodes sign the certificates of joining workers.
+// nodes sign the certificates of joining nodes, and of join tokens.
 //
 // The issuer is a second root, because authority has a path length of 0. It is a
 // function of authority, so it needs no storage and is replaced by a rotation.
@@ -50,7 +53,7 @@ func getWorkerIssuerPath(files Files) string {
 }
 
 // LoadWorkerIssuer reads the issuer that belongs to a control node's files. Nodes
-// refuse its signature on a certificate of any role but worker.
+// refuse its signature on a certificate of a control node, an origin or an operator.
 func LoadWorkerIssuer(files Files) (*Authority, error) {
 	path := getWorkerIssuerPath(files)
 	signer, err := tls.LoadX509KeyPair(path, path)

@@ -1,5 +1,5 @@
 // Package registration keeps a node's registry entry equal to its configuration,
-// renews the certificate and key of a worker that joined with a token, and removes
+// renews the certificate and key of a node that joined with a token, and removes
 // the entry of an ephemeral worker that stops.
 package registration
 
@@ -37,6 +37,8 @@ const (
 	// ephemeralMarkerFile exists in the data directory of an ephemeral worker. A control group that
 	// was restored while the worker was stopped learns the flag only from the worker.
 	ephemeralMarkerFile = "ephemeral"
+	// engineBuildVariable is set by a container image, so that it changes with the image's engine and not with a setting.
+	engineBuildVariable = "GULMORA_ENGINE_BUILD"
 )
 
 // registrar calls the control group for one node.
@@ -52,7 +54,7 @@ type registrar struct {
 // Maintain keeps member registered while serve runs, and returns serve's result.
 // An ephemeral worker leaves the gate when ctx ends, and the registry when serve succeeds.
 func Maintain(ctx context.Context, self *node.Node, member core.Member, serve func() error) error {
-	r := &registrar{self: self, member: member, mayBeEphemeral: self.Credentials.IsJoined()}
+	r := &registrar{self: self, member: member, mayBeEphemeral: self.Credentials.IsJoined() && member.Role == core.RoleWorker}
 	renewalContext, cancelRenewal := context.WithCancel(ctx)
 	serveContext, cancelAnnouncement := context.WithCancel(context.WithoutCancel(ctx))
 	stopped := make(chan struct{})
@@ -137,7 +139,7 @@ func (r *registrar) logFailure(err error) {
 	}
 	advice := "install this node's files from the fleet directory again"
 	if r.self.Credentials.IsJoined() {
-		advice = "stop this worker, and join again with an empty --dir and a new token"
+		advice = "stop this node, and join again with an empty --dir and a new token"
 	}
 	r.self.Logger.Error("registration failed, because this node and a control node do not accept each other's certificates", "error", err,
 		"advice", "if this node missed a step of `gulmora certificate rotate-ca`, or its certificate has expired, "+advice)
@@ -148,6 +150,9 @@ func (r *registrar) sendRequest(ctx context.Context, request *controlv1.Register
 	request.Member, request.Incarnation = controlapi.EncodeMembers([]core.Member{r.member})[0], uint64(r.self.Incarnation)
 	_, markerErr := os.Stat(r.getMarkerPath())
 	request.Member.Ephemeral, request.Member.Leaving = markerErr == nil, isLeaving
+	if r.member.Role == core.RoleWorker {
+		request.Member.EngineBuild = os.Getenv(engineBuildVariable)
+	}
 	err = r.self.CallControl(func(control *client.Client) error {
 		response, err = control.SendRegistration(ctx, request)
 		return err
@@ -211,6 +216,6 @@ func (r *registrar) leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	if _, err := r.sendRequest(ctx, &controlv1.RegisterRequest{Leave: true}); err != nil {
-		r.self.Logger.Warn("cannot leave the registry: the leader unregisters an ephemeral worker once it finds it dead", "error", err)
+		r.self.Logger.Warn("cannot leave the registry: the leader unregisters an ephemeral worker once it is dead and replaced", "error", err)
 	}
 }

@@ -47,6 +47,9 @@ const (
 	// OperatorServiceGetChangesProcedure is the fully-qualified name of the OperatorService's
 	// GetChanges RPC.
 	OperatorServiceGetChangesProcedure = "/gulmora.control.v1.OperatorService/GetChanges"
+	// OperatorServiceSignJoinTokenProcedure is the fully-qualified name of the OperatorService's
+	// SignJoinToken RPC.
+	OperatorServiceSignJoinTokenProcedure = "/gulmora.control.v1.OperatorService/SignJoinToken"
 )
 
 // OperatorServiceClient is a client for the gulmora.control.v1.OperatorService service.
@@ -57,6 +60,8 @@ type OperatorServiceClient interface {
 	GetHistory(context.Context, *connect.Request[controlv1.GetHistoryRequest]) (*connect.Response[controlv1.GetHistoryResponse], error)
 	GetAccess(context.Context, *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error)
 	GetChanges(context.Context, *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error)
+	// SignJoinToken returns the certificate of a join token that IssueCredential has recorded. It needs cluster version 6.
+	SignJoinToken(context.Context, *connect.Request[controlv1.SignJoinTokenRequest]) (*connect.Response[controlv1.SignJoinTokenResponse], error)
 }
 
 // NewOperatorServiceClient constructs a client for the gulmora.control.v1.OperatorService service.
@@ -100,16 +105,23 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("GetChanges")),
 			connect.WithClientOptions(opts...),
 		),
+		signJoinToken: connect.NewClient[controlv1.SignJoinTokenRequest, controlv1.SignJoinTokenResponse](
+			httpClient,
+			baseURL+OperatorServiceSignJoinTokenProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("SignJoinToken")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	execute    *connect.Client[controlv1.ExecuteRequest, controlv1.ExecuteResponse]
-	getStatus  *connect.Client[controlv1.GetStatusRequest, controlv1.GetStatusResponse]
-	getHistory *connect.Client[controlv1.GetHistoryRequest, controlv1.GetHistoryResponse]
-	getAccess  *connect.Client[controlv1.GetAccessRequest, controlv1.GetAccessResponse]
-	getChanges *connect.Client[controlv1.GetChangesRequest, controlv1.GetChangesResponse]
+	execute       *connect.Client[controlv1.ExecuteRequest, controlv1.ExecuteResponse]
+	getStatus     *connect.Client[controlv1.GetStatusRequest, controlv1.GetStatusResponse]
+	getHistory    *connect.Client[controlv1.GetHistoryRequest, controlv1.GetHistoryResponse]
+	getAccess     *connect.Client[controlv1.GetAccessRequest, controlv1.GetAccessResponse]
+	getChanges    *connect.Client[controlv1.GetChangesRequest, controlv1.GetChangesResponse]
+	signJoinToken *connect.Client[controlv1.SignJoinTokenRequest, controlv1.SignJoinTokenResponse]
 }
 
 // Execute calls gulmora.control.v1.OperatorService.Execute.
@@ -137,6 +149,11 @@ func (c *operatorServiceClient) GetChanges(ctx context.Context, req *connect.Req
 	return c.getChanges.CallUnary(ctx, req)
 }
 
+// SignJoinToken calls gulmora.control.v1.OperatorService.SignJoinToken.
+func (c *operatorServiceClient) SignJoinToken(ctx context.Context, req *connect.Request[controlv1.SignJoinTokenRequest]) (*connect.Response[controlv1.SignJoinTokenResponse], error) {
+	return c.signJoinToken.CallUnary(ctx, req)
+}
+
 // OperatorServiceHandler is an implementation of the gulmora.control.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// Execute returns once the command is committed and applied.
@@ -145,6 +162,8 @@ type OperatorServiceHandler interface {
 	GetHistory(context.Context, *connect.Request[controlv1.GetHistoryRequest]) (*connect.Response[controlv1.GetHistoryResponse], error)
 	GetAccess(context.Context, *connect.Request[controlv1.GetAccessRequest]) (*connect.Response[controlv1.GetAccessResponse], error)
 	GetChanges(context.Context, *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error)
+	// SignJoinToken returns the certificate of a join token that IssueCredential has recorded. It needs cluster version 6.
+	SignJoinToken(context.Context, *connect.Request[controlv1.SignJoinTokenRequest]) (*connect.Response[controlv1.SignJoinTokenResponse], error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -184,6 +203,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("GetChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceSignJoinTokenHandler := connect.NewUnaryHandler(
+		OperatorServiceSignJoinTokenProcedure,
+		svc.SignJoinToken,
+		connect.WithSchema(operatorServiceMethods.ByName("SignJoinToken")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/gulmora.control.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceExecuteProcedure:
@@ -196,6 +221,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceGetAccessHandler.ServeHTTP(w, r)
 		case OperatorServiceGetChangesProcedure:
 			operatorServiceGetChangesHandler.ServeHTTP(w, r)
+		case OperatorServiceSignJoinTokenProcedure:
+			operatorServiceSignJoinTokenHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -223,4 +250,8 @@ func (UnimplementedOperatorServiceHandler) GetAccess(context.Context, *connect.R
 
 func (UnimplementedOperatorServiceHandler) GetChanges(context.Context, *connect.Request[controlv1.GetChangesRequest]) (*connect.Response[controlv1.GetChangesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.OperatorService.GetChanges is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) SignJoinToken(context.Context, *connect.Request[controlv1.SignJoinTokenRequest]) (*connect.Response[controlv1.SignJoinTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("gulmora.control.v1.OperatorService.SignJoinToken is not implemented"))
 }
