@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 const (
@@ -236,10 +237,35 @@ func (l *quorumLoss) drainUnreportedSites() {
 	state := leader.application.GetState()
 	for _, name := range state.ListUnreportedRouters() {
 		if drained := l.findRouter(core.NodeName(name)).site; drained != l.witnessSite {
-			command, recoveryIndex := newDrainCommand(string(drained.name), true), state.GetRecoveryIndex()
-			l.stopSite(drained, func() bool { return l.checker.lastWaveIndex > recoveryIndex || l.highestGeneration > recoveryIndex })
-			l.operator.recoveryIndexes[command] = recoveryIndex
-			l.operator.executeCommand(command, nil)
+			recoveryIndex := state.GetRecoveryIndex()
+			l.stopSite(drained, func() bool { return l.hasRecoveryEnded(recoveryIndex) })
+			l.drainUntilRecovered(drained, recoveryIndex)
 		}
 	}
+}
+
+func (l *quorumLoss) hasRecoveryEnded(recoveryIndex uint64) bool {
+	return l.checker.lastWaveIndex > recoveryIndex || l.highestGeneration > recoveryIndex
+}
+
+// drainUntilRecovered repeats the drain, as the status advises, for a router that was registered after the last one.
+func (l *quorumLoss) drainUntilRecovered(drained *site, recoveryIndex uint64) {
+	command := newDrainCommand(string(drained.name), true)
+	l.operator.recoveryIndexes[command] = recoveryIndex
+	l.operator.executeCommand(command, nil)
+	l.waitUntil(convergenceTimeout, func() bool { return l.hasRecoveryEnded(recoveryIndex) || l.isRouterAwaited(drained, command) }, func() {
+		if !l.hasRecoveryEnded(recoveryIndex) {
+			l.drainUntilRecovered(drained, recoveryIndex)
+		}
+	})
+}
+
+// isRouterAwaited reports whether the leader waits for a router of drained, although it has applied command.
+func (l *quorumLoss) isRouterAwaited(drained *site, command *controlv1.Command) bool {
+	leader := l.findLeader()
+	if leader == nil || l.operator.recoveryIndexes[command] != leader.application.GetState().GetRecoveryIndex() {
+		return false
+	}
+	_, hasResult := l.checker.rolloutIDsByKey[generationKey[string]{leader.application.cursor.Generation, command.GetIdempotencyKey()}]
+	return hasResult && slices.ContainsFunc(leader.application.GetState().ListUnreportedRouters(), func(name string) bool { return l.findRouter(core.NodeName(name)).site == drained })
 }
