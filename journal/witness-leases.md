@@ -112,7 +112,7 @@ When to ask is free. Asking once half of the TTL is left keeps a healthy fleet, 
 | `advanceEarlyActivation` needs every holder | The seal must have ended too, because a router with an extension is no holder. | `EARLY_ACTIVATION_WITHOUT_SEAL`, `EARLY_ACTIVATION_IGNORES_PROMISES` |
 
 For availability, the leader commits only while a quorum has answered recently, and otherwise stalls visibly. It begins no early activation that a promise would
-outlast. An extension restarts the pause timeout as a grant does. A request that is held without a known `notBefore` needs a timeout and an explicit error.
+outlast. A router that can be extended has [no pause timeout](control-outage.md#when-to-ask). A request that is held without a known `notBefore` needs a timeout and an explicit error.
 
 ### The gate, withdrawal and commands (`witness_gate.pml`)
 
