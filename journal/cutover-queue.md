@@ -33,6 +33,7 @@ At 85%, each further second between room for a worker's streams and its first ne
 A margin costs 0.1 s for each percent, and preloading beyond the idle slots gains under 0.1 s. Waves would spread the loss over 27 s with no wait, but need client IDs.
 
 **The median's regression was the references, not the claims.** Two reference workers of 36 raise the same traffic from 80% to 85%. With `S` = 7 s, the model's median rises from 2.5 s to 4.0 s.
+4536d6f7, which has neither, had a median of 4.1 s and a p99 of 9.4 s in one run at a true 85%.
 
 ## Where the cutover departed from it
 
@@ -48,7 +49,34 @@ Each worker's state and streams were sampled four times a second, in builds with
 
 ## Changes
 
-RESULTS
+1. **Prefill by regression.** The fixed part of a first token is the intercept of its latency over the prompt's size.
+2. **Backlogs of all routers**, which came with the prefix index.
+3. **A reserve for the target's actual backlog.** It fills while the stream waits for a slot, and a site starts migrations at up to twice the rate of its prefill, spread over half of the workers.
+4. **Earlier drains:** 2 s before there is room, from the last wave's commit on, and into the margin of a step that queues anyway.
+5. **Later drains** of the workers that the new version does not need.
+6. **A reserve for 8 racing prompts**, instead of 2.
+
+Each row is one run on five cores with simulated engines and round trips, and none failed a request. Short runs end 34 s after the command. The random load differed by up to 5% between runs, which
+at 85% is worth about 1 s of the p99. Cells have the rollback, the median and p99 first token in seconds, and the late targets.
+
+| Build | 65% | 85% |
+| --- | --- | --- |
+| Before, short | 10.4; 0.21; 3.2; 1,261 | 8.1; 4.2; 8.7; 928 |
+| 1, short | 8.3; 0.23; 1.6; 194 | The cores were saturated |
+| 1-5, short | 7.3; 0.18; 1.2; 41 and 7.7; 0.18; 1.1; 96 | 7.1; 3.5; 5.7; 69 |
+| 1-5 and a reserve for 6 prompts, short | 7.2; 0.14; 0.7; 65 and 7.7; 0.13; 0.8; 116 | |
+| The same without 4, short | | 7.2; 3.8; 5.9; 0 |
+| All, with 140 s of load | 6.5; 0.16; 1.2; 15 | 6.3; 3.7; 5.6; 0 |
+
+At 93% all changes gave 6.4 s, 5.5 s and 7.3 s. Four sites of the main job's five workers, which two references leave at 72%, gave 6.7 s, 1.2 s and 3.4 s. Its twelve sites were not run again.
+
+- **Change 1 gains most at 65%, and 1-3 together nearly all of the p99 at 85%.** Changes 2 and 3 were compared only on saturated cores, where 1 and 2 gave a p99 of 7.5 s, and 1-3 gave 6.6-7.6 s.
+- **Change 4 gains 0.2 s, which is within the noise.** Its second round was empty about 1 s sooner. In the leader's queueing model, whose migrations need no reserve, it costs 0-1 s of the longest wait at 80-90%,
+  but every site then gets a worker of the first round: six rollbacks fell from 11.4-12.4 s to 5.8-7.3 s.
+- **Change 5**, in that model, lowers the migrations for each open stream from 1.1 to 0.7 at 40%, from 0.96 to 0.75 at 55%, and from 0.98 to 0.87 at 65%. None of its 110 cases refused a request, before or after.
+
+**What stands in the way.** The p99 at 85% is 1.6 times the limit. The queue ended after 48 s, or 42 s after the activation, against a target of 35 s and a limit of 23 s. In the model, that is an `S` of about 7 s.
+Drains and half-empty old workers add about 1.5 s to the swap. The rest was not isolated: late in the queue, 170-600 slots of the new version were still free while their engines prefilled, and random arrivals move its end by several seconds.
 
 ## What failed
 
