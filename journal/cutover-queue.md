@@ -71,8 +71,8 @@ at 85% is worth about 1 s of the p99. Cells have the rollback, the median and p9
 At 93% all changes gave 6.4 s, 5.5 s and 7.3 s. Four sites of the main job's five workers, which two references leave at 72%, gave 6.7 s, 1.2 s and 3.4 s. Its twelve sites were not run again.
 
 - **Change 1 gains most at 65%, and 1-3 together nearly all of the p99 at 85%.** Changes 2 and 3 were compared only on saturated cores, where 1 and 2 gave a p99 of 7.5 s, and 1-3 gave 6.6-7.6 s.
-- **Change 4 gains 0.2 s, which is within the noise.** Its second round was empty about 1 s sooner. In the leader's queueing model, whose migrations need no reserve, it costs 0-1 s of the longest wait at 80-90%,
-  but every site then gets a worker of the first round: six rollbacks fell from 11.4-12.4 s to 5.8-7.3 s.
+- **Change 4 gains 0.2 s, which is within the noise.** In the leader's queueing model, whose migrations need no reserve, it costs 0-1 s of the longest wait at 80-90%,
+  but five rollbacks of small sites or full fleets fell from 11.4-12.4 s to 5.8-7.3 s. Two with pinned or 40 s streams rose by 3.2-3.5 s. Those figures include change 5.
 - **Change 5**, in that model, lowers the migrations for each open stream from 1.1 to 0.7 at 40%, from 0.96 to 0.75 at 55%, and from 0.98 to 0.87 at 65%. None of its 110 cases refused a request, before or after.
 
 **What stands in the way.** The p99 at 85% is 1.6 times the limit. The queue ended after 48 s, or 42 s after the activation, against a target of 35 s and a limit of 23 s. In the model, that is an `S` of about 7 s.
