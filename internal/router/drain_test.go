@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,6 +36,25 @@ func TestRetryAfterShutdownRefusalUsesNewConnection(t *testing.T) {
 		}
 		require.False(t, isReused.Load())
 		finishStream(stream, response)
+	})
+}
+
+// A load balancer that forwards connections would leave their next requests with the router.
+func TestShutdownClosesEachEarlierConnectionOnceItIsIdle(t *testing.T) {
+	allowDrain := func(config *router.Config) { config.ShutdownTimeout = testTimeout }
+	runForEachProtocol(t, allowDrain, func(t *testing.T, fleet *testFleet, east *testRouter) {
+		longStream, longResponse := fleet.openStream(east)
+		stream, response := fleet.openStream(east)
+		require.Equal(t, http.StatusOK, east.getStatus("/healthz"))
+		go east.stop()
+		waitUntil(t, "the router refuses requests", func() bool { return strings.Contains(fmt.Sprint(east.node.CheckReadiness()), "shutting down") })
+		finishStream(stream, response)
+		time.Sleep(100 * time.Millisecond) // The client notices what the router has sent.
+		var isReused atomic.Bool
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.Store(info.Reused) }})
+		receiveValue(t, east.startRequest(east.newRequest(http.MethodPost, chatPath, streamedChat).WithContext(ctx))).requireRefusal(http.StatusServiceUnavailable, "shutting_down")
+		require.False(t, isReused.Load())
+		finishStream(longStream, longResponse)
 	})
 }
 

@@ -79,6 +79,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	case <-serveContext.Done():
 	}
 	role.withdrawFromService(serveContext, config.WithdrawalDelay)
+	role.api.RetireConnections()
 	self.Logger.Info("draining open streams", "timeout", config.ShutdownTimeout.String())
 	drainContext, cancel := context.WithTimeout(serveContext, config.ShutdownTimeout)
 	defer cancel()

@@ -83,6 +83,7 @@ type Server struct {
 	http1Server          *http1server.Server
 	http2Server          *http2server.Server
 	http2ConnectionCount atomic.Int64
+	retirement           retirement
 	deliveryCount        atomic.Int64
 	// deferredEndCount is the responses whose last write waits for their usage records.
 	deferredEndCount atomic.Int64
@@ -108,6 +109,7 @@ func NewServer(options Options) (*Server, error) {
 		parser:             newRequestParser(options.Limits.MaxTokens),
 		keyLimits:          keyLimits{limiters: map[string]*rate.Limiter{}, streamCounts: map[string]int{}, deliveries: map[string]map[*response]struct{}{}},
 		sockets:            sockets,
+		retirement:         newRetirement(),
 		established:        establishedClients{gate: gate, sockets: sockets},
 	}
 	if options.TLS != nil {
@@ -150,6 +152,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 func (s *Server) newHTTP1Server(ctx context.Context, handler http.Handler) *http1server.Server {
 	options := http1server.Options{
 		Handler:       handler,
+		OnRetirement:  s.retirement.register,
 		MaxHeaderSize: maxHeaderSize,
 		HeaderTimeout: s.options.Limits.getHeaderTimeout(),
 		ReadTimeout:   s.options.Limits.ReadTimeout,
@@ -165,6 +168,7 @@ func (s *Server) newHTTP1Server(ctx context.Context, handler http.Handler) *http
 func (s *Server) newHTTP2Server(handler http.Handler) *http2server.Server {
 	return &http2server.Server{
 		Handler:        handler,
+		OnRetirement:   s.retirement.register,
 		MaxStreamCount: maxHTTP2Streams,
 		MaxHeaderSize:  maxHeaderSize,
 		HeaderTimeout:  s.options.Limits.getHeaderTimeout(),

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -47,6 +48,11 @@ type connection struct {
 	// unread is input that precedes Conn's.
 	unread    []byte
 	firstByte [1]byte
+
+	// mutex guards the remaining fields, which retire uses from another goroutine. stream is constant while isWaiting.
+	mutex sync.Mutex
+	// isWaiting is true during waitForRequest.
+	isWaiting, isRetired bool
 }
 
 // NetConn returns the argument of ServeConn.
@@ -99,6 +105,8 @@ func (c *connection) serveRequests() {
 // waitForRequest reports whether the first byte of the next request has arrived. As
 // RFC 9112 recommends, it skips empty lines before that.
 func (c *connection) waitForRequest() bool {
+	c.updateIdleState(&c.isWaiting, true)
+	defer c.updateIdleState(&c.isWaiting, false)
 	for range maxLeadingLineEndSize + 1 {
 		c.unread = bytes.TrimLeft(c.unread, lineEnd)
 		if len(c.unread) > 0 {
@@ -110,6 +118,19 @@ func (c *connection) waitForRequest() bool {
 		c.unread = c.firstByte[:]
 	}
 	return true
+}
+
+// retire closes the connection once it has no request.
+func (c *connection) retire() { c.updateIdleState(&c.isRetired, true) }
+
+// updateIdleState sets field, and ends a retired connection's wait for a request, at once or with its open response.
+func (c *connection) updateIdleState(field *bool, value bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	*field = value
+	if c.isRetired && c.isWaiting && (c.stream == nil || !c.stream.interruptReadAtEnd()) {
+		c.setReadTimeout(0)
+	}
 }
 
 // watchStream is waitForRequest during a detached response. It returns after the

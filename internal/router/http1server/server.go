@@ -38,12 +38,14 @@ type Conn interface {
 	WaitForBacklog()
 }
 
-// Options holds the settings of connections. Every field but ServeHTTP2 is required.
+// Options holds the settings of connections. Every field but ServeHTTP2 and OnRetirement is required.
 type Options struct {
 	// Handler receives a *ResponseWriter. It must not read a body after it returns.
 	Handler http.Handler
 	// ServeHTTP2 serves a connection whose input starts with the HTTP/2 preface.
 	ServeHTTP2 func(conn Conn)
+	// OnRetirement registers a new connection's retire, which closes it as soon as it has no request.
+	OnRetirement func(retire func()) (unregister func() bool)
 	// MaxHeaderSize bounds a request's line and headers, in bytes.
 	MaxHeaderSize int
 	// HeaderTimeout bounds the time to a connection's first byte, and from a request's first byte to its body.
@@ -74,7 +76,11 @@ func NewServer(ctx context.Context, options Options) *Server {
 // ServeConn serves conn's requests in order, and closes it.
 func (s *Server) ServeConn(conn Conn) {
 	defer conn.Close()
-	(&connection{Conn: conn, server: s, handled: make(chan outcome, 1)}).serveRequests()
+	served := &connection{Conn: conn, server: s, handled: make(chan outcome, 1)}
+	if s.options.OnRetirement != nil {
+		defer s.options.OnRetirement(served.retire)()
+	}
+	served.serveRequests()
 	conn.WaitForBacklog()
 }
 

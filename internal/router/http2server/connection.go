@@ -110,6 +110,19 @@ func (c *connection) shutDown() {
 	c.startDraining()
 }
 
+// retire is shutDown, but waits for the open streams of a client that would end them at a GOAWAY.
+func (c *connection) retire() {
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	for _, stream := range c.streams {
+		if stream.failsOnGoAway {
+			c.drainsWhenIdle = true
+			return
+		}
+	}
+	c.startDraining()
+}
+
 // handleIdleTimeout sends GOAWAY after IdleTimeout, and closes the connection after lingerTimeout.
 func (c *connection) handleIdleTimeout() {
 	c.mutex.Lock()

@@ -31,10 +31,12 @@ type Conn interface {
 	WaitForBacklog()
 }
 
-// Server holds the settings of connections. Every field is required.
+// Server holds the settings of connections. Every field but OnRetirement is required.
 type Server struct {
 	// Handler receives a *ResponseWriter.
 	Handler http.Handler
+	// OnRetirement registers a new connection's retire, which asks the client to open no further stream, and ends none.
+	OnRetirement func(retire func()) (unregister func() bool)
 	// MaxStreamCount bounds the open streams of one connection.
 	MaxStreamCount int
 	// MaxHeaderSize bounds a request's decoded header list, in bytes.
@@ -58,6 +60,9 @@ func (s *Server) ServeConn(ctx context.Context, conn Conn) {
 	defer conn.Close()
 	served := newConnection(s, conn)
 	defer context.AfterFunc(ctx, served.shutDown)()
+	if s.OnRetirement != nil {
+		defer s.OnRetirement(served.retire)()
+	}
 	err := served.readFrames()
 	code, isProtocolError := getConnectionErrorCode(err)
 	served.abortStreams(code, isProtocolError)
