@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** independent testing of 4536d6f7
 - **Tests:** `TestDeadEphemeralWorkerCountsUntilItsReplacementIsReady` in `test/access`; `TestLeavingWorkerIsOutsideTheGateUntilItStartsAgain` in `internal/control/state`
-- **Changelog:** An ephemeral worker leaves the gate when its shutdown begins, and the leader unregisters one that dies. A join at its address waits for that.
+- **Changelog:** An ephemeral worker leaves the gate when its shutdown begins. One that dies counts until another is ready, which may have its address.
 - **Upgrade step:** none
 - **Cost:** An ephemeral worker that is paused or cut off for over 10 s leaves the registry, and registers again when it runs. One of 4536d6f7 does so at its next certificate renewal, within 5 minutes.
 

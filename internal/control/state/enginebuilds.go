@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -15,7 +16,7 @@ func (s *State) HasChangedEngine(worker *controlv1.Member) bool {
 // recordEngineBaseline must precede each registration. Only those change a build, so an epoch's first one finds
 // the builds with which the epoch began. If no worker has a build, the first newBuild is the baseline.
 func (t transition) recordEngineBaseline(newBuild string) {
-	if baseline := t.snapshot.GetEngineBaseline(); baseline != nil && baseline.GetEpoch() == t.desired.GetEpoch() {
+	if baseline := t.snapshot.GetEngineBaseline(); t.GetClusterVersion() < core.ClusterVersion6 || baseline != nil && baseline.GetEpoch() == t.desired.GetEpoch() {
 		return
 	}
 	var builds []string
