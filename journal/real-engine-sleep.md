@@ -36,7 +36,7 @@ All 513 responses equaled a fresh start's (one run, with a 600 KB model).
 
 The first plan put a rendered prompt into the fingerprint. That proves little: a reference would reload by the same code, a sample misses the branch that a fix changes, and a template with the date
 differs between days. The plugin instead records the text that Transformers compiles and the parameters that reach the engine, and compares them with a new read of the directory.
-A cache that the test adds to vLLM fails the swap. The same check runs at each start, without the reload. `chat_template.json` stays in the profile, because only a processor reads it, and the check would not see a stale one.
+A cache that the test adds to vLLM fails the swap. Each start also tries a replacement, because a copy that is merely equal then proves nothing ([B600](bugs/B600-swap-keeps-a-configured-template.md)). `chat_template.json` stays in the profile, because only a processor reads it, and the check would not see a stale one.
 
 In a fleet of ten workers under load, a template fix took 1.2 s and its rollback 0.5 s, and neither started an engine (one run, with a 600 KB model).
 

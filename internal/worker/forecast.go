@@ -14,7 +14,10 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/lifecycle"
 )
 
-const secondEngineReason = "it starts beside the loaded version"
+const (
+	secondEngineReason  = "it starts beside the loaded version"
+	fixedDefaultsReason = "the engine cannot swap its chat template or generation defaults"
+)
 
 // forecastLoad returns how the worker loads the version with digest, or nil if that is not inspected.
 func (v engineView) forecastLoad(digest core.Digest) *controlv1.LoadForecast {
@@ -90,6 +93,8 @@ func (v engineView) forecastSwap(source lifecycle.Engine, target engine.Inspecti
 	reason := cmp.Or(v.history.getNoSwapReason(target), v.driver.handles[source.ID].inspection.Profile.DescribeDifference(target.Profile))
 	if source.Scope == nil {
 		reason = cmp.Or(reason, "the engine has no fingerprint")
+	} else if profile := core.Digest(source.Scope.GetProfile()); profile != target.Profile.Digest() && profile != target.Profile.FullDigest() {
+		reason = cmp.Or(reason, fixedDefaultsReason)
 	}
 	if reason = cmp.Or(reason, controlapi.GetSwapRefusal(v.desired, source.Scope, digest)); reason != "" {
 		return v.forecastStart(reason)

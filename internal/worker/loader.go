@@ -153,6 +153,9 @@ func (l *loader) describeProcess(ctx context.Context, process engine.Fingerprint
 		return nil, nil, cmp.Or(err, errors.New("the engine has no fingerprint"))
 	}
 	profile := inspection.Profile.Digest()
+	if !process.CanSwapDefaults() {
+		profile = inspection.Profile.FullDigest()
+	}
 	return &controlv1.SwapScope{Profile: profile[:], Platform: platform}, fingerprint, err
 }
 

@@ -86,10 +86,10 @@ func (h *loadHistory) getNoSwapReason(inspection engine.Inspection) string {
 	return cmp.Or(inspection.NoSwapReason, record.crashReason, record.noSwapReason)
 }
 
-// getSwapProfile returns the Profile of a lifecycle.Version.
-func (h *loadHistory) getSwapProfile(inspection engine.Inspection) core.Digest {
+// getSwapProfiles returns the Profile and the FullProfile of a lifecycle.Version.
+func (h *loadHistory) getSwapProfiles(inspection engine.Inspection) (profile, fullProfile core.Digest) {
 	if h.getNoSwapReason(inspection) != "" {
-		return core.Digest{}
+		return core.Digest{}, core.Digest{}
 	}
-	return inspection.Profile.Digest()
+	return inspection.Profile.Digest(), inspection.Profile.FullDigest()
 }

@@ -105,9 +105,10 @@ func (r *reconciler) sumHostCopies() (totalBytes int64) {
 func (r *reconciler) listPrepared(desired *controlv1.DesiredState) preparations {
 	prepared := r.preparer.getResults()
 	maps.DeleteFunc(prepared, func(digest core.Digest, result *preparation) bool {
+		profile, fullProfile := r.loader.history.getSwapProfiles(result.Inspection)
 		isVerified := result.isVerified && r.stager.isComplete(digest)
 		return result.failure == nil && !isVerified && !r.machine.FindBoundEngine(digest).IsBound() && !r.machine.FindSleeper(digest).IsSleeper() &&
-			lifecycle.PermitsSwap(desired, r.loader.history.getSwapProfile(result.Inspection), digest)
+			(lifecycle.PermitsSwap(desired, profile, digest) || lifecycle.PermitsSwap(desired, fullProfile, digest))
 	})
 	return prepared
 }
@@ -123,7 +124,7 @@ func (r *reconciler) buildGoal(view engineView) lifecycle.Goal {
 		if prepared := view.prepared[digest]; prepared != nil {
 			version.IsPrepared = true
 			if prepared.failure == nil {
-				version.Profile = r.loader.history.getSwapProfile(prepared.Inspection)
+				version.Profile, version.FullProfile = r.loader.history.getSwapProfiles(prepared.Inspection)
 			}
 		}
 		goal.Versions[digest] = version

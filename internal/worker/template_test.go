@@ -35,6 +35,21 @@ func TestTemplateFixSwapsAndABrokenTemplateFailsItsRelease(t *testing.T) {
 	})
 }
 
+func TestEngineWithAFixedTemplateSwapsOnlyToVersionsWithThatTemplate(t *testing.T) {
+	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
+		f.addScope(f.activateVersion(f.pushTemplate("v1", "old", fake.DefectFixedTemplate)))
+		sameTemplate, otherTemplate := f.pushTemplate("same", "old", ""), f.pushTemplate("other", "new", "")
+		f.confirmVersion(sameTemplate)
+		f.confirmVersion(otherTemplate)
+		require.True(t, f.stageVersion(sameTemplate).GetSwaps())
+		f.requireActivationTime(sameTemplate, swapDelay)
+
+		require.Equal(t, fixedDefaultsReason, f.stageVersion(otherTemplate).GetRestartReason())
+		f.requireActivationTime(otherTemplate, loadDelay)
+		require.False(t, f.isSwapped(otherTemplate))
+	})
+}
+
 func TestBanOfAProfileWithItsTemplateStillApplies(t *testing.T) {
 	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
 		v1, v2 := f.activateVersion(f.pushTemplate("v1", "old", "")), f.pushTemplate("v2", "new", "")

@@ -27,6 +27,8 @@ type Reference interface {
 type Fingerprinter interface {
 	// GetPlatform describes the engine's build and device. An error means that this process cannot swap safely.
 	GetPlatform(ctx context.Context) (string, error)
+	// CanSwapDefaults reports whether a swap of this process applies another chat template and other generation defaults. It never changes.
+	CanSwapDefaults() bool
 	// TakeFingerprint needs a process without requests. The worker calls it after every start, swap
 	// and LoadVersion. If only the logprobs fail, it returns the digests with the error.
 	TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, error)

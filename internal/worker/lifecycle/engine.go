@@ -57,8 +57,8 @@ type Engine struct {
 	hasFreedDevice bool
 	// isValidated means that the latest start or swap has passed its checks, and that no stall ended its service. wasOffered means that it has served.
 	isValidated, wasOffered bool
-	// profile is that of the version for which the engine was started. For a serving engine it is zero until that version is prepared.
-	profile core.Digest
+	// profiles has those that Scope may have at the end of the start. For a serving engine it is empty until its version is prepared.
+	profiles []core.Digest
 	// wrongAnswer is the failed check of the latest load, or nil. It keeps a confirming engine from serving.
 	wrongAnswer error
 	// wasCommitted means that the version has been the current or the previous one during the start, so that its start is known to end.

@@ -36,13 +36,18 @@ type Version struct {
 	SizeBytes int64
 	// IsPrepared means that the files are complete and inspected. A start can begin earlier.
 	IsPrepared bool
-	// Profile is zero unless the version is prepared, and its engines can swap.
-	Profile core.Digest
+	// Profile is zero unless the version is prepared, and its engines can swap. So is FullProfile, which
+	// also covers the chat template and the generation defaults, and is the scope of an engine that cannot swap those.
+	Profile, FullProfile core.Digest
 	// IsRehashing means that the version needs the disk, so no less urgent one begins to load.
 	IsRehashing bool
 	// NeedsChecks means that a load runs the release's checks. A wrong answer is then not
 	// retried, which would reload the version without end, and let it pass by chance.
 	NeedsChecks bool
+}
+
+func (v Version) listProfiles() []core.Digest {
+	return slices.DeleteFunc([]core.Digest{v.Profile, v.FullProfile}, core.Digest.IsZero)
 }
 
 func (g Goal) isPlanned(digest core.Digest) bool { return slices.Contains(g.Planned, digest) }
@@ -53,8 +58,7 @@ func (g Goal) canSwap(engine *Engine, digest core.Digest) bool {
 }
 
 func (g Goal) hasProfile(digest core.Digest, profile []byte) bool {
-	own := g.Versions[digest].Profile
-	return !own.IsZero() && bytes.Equal(own[:], profile)
+	return slices.ContainsFunc(g.Versions[digest].listProfiles(), func(own core.Digest) bool { return bytes.Equal(own[:], profile) })
 }
 
 // maySwapLater is canSwap for an engine that is idle or still starting, where what is unknown counts as favorable.
@@ -65,7 +69,9 @@ func (g Goal) maySwapLater(engine *Engine, digest core.Digest) bool {
 	}
 	_, isStaged := g.Versions[engine.Version]
 	return (isStaged || engine.wasCommitted && slices.Contains(g.Retired, engine.Version)) &&
-		(isUnprepared || g.hasProfile(digest, engine.profile[:])) && PermitsSwap(g.Desired, engine.profile, digest)
+		slices.ContainsFunc(engine.profiles, func(profile core.Digest) bool {
+			return (isUnprepared || g.hasProfile(digest, profile[:])) && PermitsSwap(g.Desired, profile, digest)
+		})
 }
 
 // isSwapPresumedCorrect reports whether a wrong answer of engine's unconfirmed swap counts against the release: only
@@ -79,7 +85,7 @@ func (g Goal) isSwapPresumedCorrect(engine *Engine) bool {
 // describeStart copies to a starting engine what it must still know after later commits have retired its version.
 func (g Goal) describeStart(engine *Engine) {
 	if version, isStaged := g.Versions[engine.Version]; isStaged {
-		engine.profile = version.Profile
+		engine.profiles = version.listProfiles()
 		engine.wasCommitted = engine.wasCommitted ||
 			engine.Version == controlapi.GetDigest(g.Desired.GetCurrent()) || engine.Version == controlapi.GetDigest(g.Desired.GetPrevious())
 	}

@@ -1,9 +1,11 @@
 package lifecycle
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -19,20 +21,28 @@ func (m *Machine) directReference(now time.Time, goal Goal) {
 	case engine == nil:
 		if hasRole && len(m.engines) == 0 && !template.Profile.IsZero() && m.hasPassed(now, m.referenceAttempt.retryAt) {
 			engine = m.addEngine(current, template.SizeBytes)
-			engine.profile = template.Profile
+			engine.profiles = template.listProfiles()
 			m.beginAction(now, engine, StateStartingReference, ActionStartReference)
 		}
-	case !hasRole || template.IsPrepared && template.Profile != engine.profile:
+	case !hasRole || template.IsPrepared && !goal.mayLoadReference(engine, current):
 		m.stopEngine(now, engine, Effect{})
 	case engine.State == StateReference:
 		for _, version := range controlapi.ListReferenceVersions(goal.Desired, engine.Scope) {
-			if digest := controlapi.GetDigest(version); goal.hasProfile(digest, engine.profile[:]) && !m.log.hasReferenceLoad(engine.Scope, digest) {
+			if digest := controlapi.GetDigest(version); goal.mayLoadReference(engine, digest) && !m.log.hasReferenceLoad(engine.Scope, digest) {
 				engine.Version, engine.SizeBytes = digest, goal.Versions[digest].SizeBytes
 				m.beginAction(now, engine, StateLoadingReference, ActionLoadReference)
 				return
 			}
 		}
 	}
+}
+
+// mayLoadReference reports whether the version with digest has the profile of reference, or one that it may have after its start.
+func (g Goal) mayLoadReference(reference *Engine, digest core.Digest) bool {
+	if reference.Scope != nil {
+		return g.hasProfile(digest, reference.Scope.GetProfile())
+	}
+	return slices.ContainsFunc(reference.profiles, func(profile core.Digest) bool { return g.hasProfile(digest, profile[:]) })
 }
 
 func (m *Machine) endReferenceOperation(now time.Time, engine *Engine, result Result) {

@@ -39,6 +39,8 @@ const (
 	// DefectStaleSwap gives wrong tokens after a swap to the version, but not after a start or a reference's load.
 	// It also affects the probe. The parameter digest is right in every case.
 	DefectStaleSwap Defect = "stale_swap"
+	// DefectFixedTemplate keeps an engine that starts on the version from swapping to another chat template or other generation defaults.
+	DefectFixedTemplate Defect = "fixed_template"
 	// DefectStartFailure fails each start at the end of its load delay.
 	DefectStartFailure Defect = "start_failure"
 	// DefectSleepFreesNothing lets a sleep succeed, but keeps the device's memory.
@@ -53,7 +55,7 @@ const (
 
 var defects = []Defect{
 	DefectRejectsSystemPrompt, DefectRejectsChat, DefectError, DefectCrash, DefectHang, DefectSlow, DefectStaleSwap,
-	DefectStartFailure, DefectSleepFreesNothing, DefectWakeOutOfMemory, DefectCorruptWake,
+	DefectFixedTemplate, DefectStartFailure, DefectSleepFreesNothing, DefectWakeOutOfMemory, DefectCorruptWake,
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.

@@ -44,6 +44,8 @@ func (e *Engine) Inspect(weights *store.Version) (engine.Inspection, error) {
 
 func (*instance) GetPlatform(context.Context) (string, error) { return "fake", nil }
 
+func (i *instance) CanSwapDefaults() bool { return i.defect != DefectFixedTemplate }
+
 // TakeFingerprint has the IDs of an empty prompt's tokens in place of logprobs.
 func (i *instance) TakeFingerprint(context.Context) (*controlv1.Fingerprint, error) {
 	const tokenCount = 4

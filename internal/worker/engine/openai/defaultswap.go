@@ -14,6 +14,9 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
+// CanSwapDefaults implements engine.Fingerprinter.
+func (s *server) CanSwapDefaults() bool { return s.plugin.swapsDefaults }
+
 // swapDefaults gives vLLM the chat template and the generation defaults of weights, to which its link points.
 func (s *server) swapDefaults(ctx context.Context, weights *store.Version) error {
 	_, next, err := s.adapter.computeProfile(weights)

@@ -3,6 +3,9 @@ package openai
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,7 +73,7 @@ func TestVLLMSwapsItsTemplateAndDefaultsAsAStartReadsThem(t *testing.T) {
 	fresh.Close()
 	started := loadInstance(t, adapter, original)
 	t.Cleanup(started.server.Close)
-	require.NoError(t, started.compareDefaults(t.Context(), vllmplugin.ModeCheckDefaults))
+	require.True(t, started.CanSwapDefaults())
 	expectedOriginal := describeDefaults(t, started)
 	f := &swapFixture{loaded: started}
 	swapTo := func(weights *store.Version) error {
@@ -96,6 +99,25 @@ func TestVLLMSwapsItsTemplateAndDefaultsAsAStartReadsThem(t *testing.T) {
 	t.Run("a template that vLLM has cached fails the swap", func(t *testing.T) {
 		faults.Inject(t, "cache-template")
 		require.NoError(t, engine.ProbeChat(t.Context(), f.loaded, "m1w1"))
-		require.ErrorContains(t, swapTo(fixed), "does not render the version's chat template")
+		require.ErrorContains(t, swapTo(fixed), "does not render the chat template")
 	})
+}
+
+// The profile cannot see the script's argument, and the server's copy of the template is right until a swap.
+func TestVLLMWhoseWrapperScriptNamesTheTemplateCannotSwapIt(t *testing.T) {
+	server, _ := enginetest.GetSwappingVLLMServer(t)
+	const script = `exec "$0" "$@" --chat-template "$2/` + enginetest.VLLMChatTemplateFile + `"`
+	path := filepath.Join(t.TempDir(), "wrapper.sh")
+	require.NoError(t, os.WriteFile(path, []byte(script), 0o600))
+	adapter, versions := newTestEngine(t, slices.Concat([]string{"sh", "-c", ". " + path}, server.Command)...), enginetest.OpenStore(t)
+	adapter.config.Environment = server.Environment
+	files := server.GenerateModel(1)
+	started := loadInstance(t, adapter, files.StageComplete(t, versions))
+	t.Cleanup(started.server.Close)
+	require.False(t, started.CanSwapDefaults())
+
+	files[enginetest.VLLMChatTemplateFile] = []byte("m1w7")
+	f := &swapFixture{loaded: started}
+	f.versions[0] = files.StageComplete(t, versions)
+	require.ErrorContains(t, f.swapProcess(t, started.Detach(), 0), "does not render the chat template")
 }

@@ -39,8 +39,9 @@ func (s *server) inspectPlugin(ctx context.Context) {
 	if !s.config.canSwap() {
 		return
 	}
-	if err := s.compareDefaults(ctx, vllmplugin.ModeCheckDefaults); err != nil {
-		s.logger.Warn("the gulmora plugin cannot check this vLLM's chat template and generation defaults, so a release that changes them restarts it", "error", err)
+	err := s.compareDefaults(ctx, vllmplugin.ModeCheckDefaults)
+	if s.plugin.swapsDefaults = err == nil; err != nil {
+		s.logger.Warn("the gulmora plugin cannot replace this vLLM's chat template and generation defaults, so a release that changes them needs a new engine", "error", err)
 	}
 }
 
@@ -84,7 +85,7 @@ func (s *server) fetchDialectDefaults(ctx context.Context) serverDefaults {
 }
 
 // pluginSupport is what package vllmplugin can do in a server.
-type pluginSupport struct{ reportsUsage, replays, replaysGrammars bool }
+type pluginSupport struct{ reportsUsage, replays, replaysGrammars, swapsDefaults bool }
 
 // detectPlugin runs a short stream in each mode, because the plugin depends on internals of vLLM.
 func (c *call) detectPlugin(ctx context.Context) (support pluginSupport) {

@@ -20,6 +20,7 @@ func (e *Engine) StartReference(ctx context.Context, template *store.Version) (e
 	if err != nil {
 		return nil, err
 	}
+	server.inspectPlugin(ctx)              // The reference's scope depends on CanSwapDefaults.
 	server.process.output.beginRedaction() // Errors of the start would hide the cause of a later failure.
 	monitorCtx, stopMonitor := context.WithCancel(context.Background())
 	// The template's files may be deleted while the reference runs.

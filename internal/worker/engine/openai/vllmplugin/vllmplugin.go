@@ -22,8 +22,9 @@ const (
 	// ModeCount applies to an unstreamed request. It generates nothing, and the response is only a StartEvent.
 	ModeCount = "count"
 	// ModeCheckDefaults applies to a request without sampling parameters. It generates nothing, and the response is only a DefaultsEvent.
+	// It also tests that the server's chat template and generation defaults can be replaced, and restores them.
 	ModeCheckDefaults = "check-defaults"
-	// ModeReloadDefaults is ModeCheckDefaults, after the server has read the chat template and the generation defaults from its model's path.
+	// ModeReloadDefaults is ModeCheckDefaults without that test, after the server has read the chat template and the generation defaults from its model's path.
 	ModeReloadDefaults = "reload-defaults"
 )
 
