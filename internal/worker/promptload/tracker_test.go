@@ -40,6 +40,13 @@ func (r *testRouter) SendPromptLoad(load streamlink.PromptLoad, changes []stream
 	}
 }
 
+// copyLoad is for a test in which a timer of tracker can send a load.
+func (r *testRouter) copyLoad(tracker *Tracker) streamlink.PromptLoad {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return r.load
+}
+
 func (r *testRouter) Flush() { r.flushCount++ }
 
 func (*testRouter) ScheduleFlush() {}
@@ -148,7 +155,7 @@ func TestUnstreamedPromptLeavesTheBacklogByItself(t *testing.T) {
 		request := newRequest(1, 100)
 		request.IsStreamed = false
 		tracker.StartRequest(router, digest1, request)
-		require.Equal(t, 100*blockSize, router.load.BacklogSize)
+		require.Equal(t, 100*blockSize, router.copyLoad(tracker).BacklogSize)
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
 		require.Equal(t, []int{0, 100 * blockSize}, []int{router.load.BacklogSize, router.load.KVUsedSize})
