@@ -27,6 +27,7 @@ const (
 	// A prefill of urgentSize, about 160 ms on current GPUs, is worth a frame of its own to each router.
 	urgentSize = 16 << 10
 	// An unstreamed request does not show the end of its prefill. It leaves the backlog at unstreamedPrefillRate bytes a second.
+	// One below urgentSize does not enter it, because that report would often need a frame of its own.
 	unstreamedPrefillRate = 100_000
 	// The size of a token is a mean over about the last 256 prompts, which starts with priorTokenCount tokens of the usual size.
 	sampleDecay, priorTokenCount = 1 - 1.0/256, 4096
@@ -141,7 +142,7 @@ func (t *Tracker) StartRequest(router Router, digest core.Digest, request *worke
 	switch uncachedSize := started.promptSize - started.cachedCount*openaiwire.PromptBlockSize; {
 	case request.GetIsStreamed():
 		started.backlog, started.ownBacklog = backlog{uncachedSize, 1}, t.routers[router]
-	case uncachedSize >= openaiwire.PromptBlockSize:
+	case uncachedSize >= urgentSize:
 		started.backlog = backlog{size: uncachedSize}
 		started.timer = time.AfterFunc(time.Duration(uncachedSize)*time.Second/unstreamedPrefillRate, func() { t.endPrefill(started) })
 	}
