@@ -7,6 +7,8 @@ prefix cached, use every slot, hide failures, and refuse quickly past capacity. 
 
 ## Affinity
 
+[A shared prefix index](prefix-index.md) has since replaced this.
+
 A prefix tree in each router knows what each worker has cached, but needs a bound, and differs between routers.
 Rendezvous hashing of the conversation's opening messages needs no state, so that was built, with a load bound for
 Zipf traffic. In `scenarios/traffic/prefix-affinity.yaml` 82% of requests reach their own worker. Cached prompt tokens
