@@ -1,0 +1,50 @@
+# The mesh of routers, and a fleet that starts at once
+
+## Problem
+
+Each router kept a link to every router of the other sites: 87,000 links at 30 sites of 10. Each answer to a probe scanned the site's workers under the dispatch lock, for 164 µs.
+And 12 sites of 5 workers and 10 routers never started on busy machines, which was put down to the handshakes of that mesh.
+
+## The mesh
+
+| Option | Links at 30 x 10 | Verdict |
+| --- | --- | --- |
+| Every router | 87,000 | Deleted |
+| One peer in each site | 8,700 | Its crash takes the site away for a detection and a handshake, about 2 s. |
+| Two peers by rendezvous hashing | 17,400 | With 10 routers on each side, about one in nine gets no link from a given site (calculated). Spill is then uneven, and a quarantine misses that router. |
+| **Two peers at evenly spaced positions of a ring** | 17,400 | Chosen. A site with fewer routers takes more peers, so every router has two links from each site. |
+| Links only to the nearest sites | Fewer | Not built. A cutover needs the spare slots of all sites. |
+
+An unreachable or drained peer stays in the list, and the next of the ring joins it. So there is no timer: a replacement is retired when its predecessor connects again, and closes when its streams have ended.
+A router now passes on every update of a suspect request that its workers relay, because its own links reach only some routers. Probes within 10 ms share one offer, which bounds their share of the lock at 1.6% (calculated).
+
+## The start
+
+**The guess was wrong: the fleet that never started had not opened one link of the mesh.** Its control nodes never formed a group. Each had the processor share of one process, and had to answer:
+
+| Source | Before | Now |
+| --- | --- | --- |
+| Registrations | Every node to all five, four times a second while there is no leader, and each forwarded afterward | One random control node first; retries after 1-2 s |
+| Renewals | Every router to all five each second, whether or not the last ten were answered | Only the preferred node gets one while it owes an answer |
+| Handshakes | One for each request that finds no connection yet | One at a time for each pair of nodes |
+| Workers without a router | Five whole registries every 2 s | All five get the worker's record, and answer in turns |
+| The group's own links | A handshake was abandoned after 2.25 s, and begun again | That limit applies to TCP alone |
+
+A router also runs at most 16 handshakes at once. A slot is taken after TCP has connected, and for at most 1 s, so neither dead nor frozen peers delay the others.
+
+What each change gains was only bracketed, in single runs on 2 cores. With 8 sites of 15 nodes, all of them but the renewals' and the group's own left the fleet without a link after 70 s, and so did adding the renewals'.
+With 5 sites, the old code had no leader after 60 s; with the renewals' change the fleet had all 650 links, but its leases still lapsed, because even its idle load needs more than 2 cores.
+
+## Measurements
+
+```sh
+taskset -c CORES go test ./test/scale -run '^$' -bench SimultaneousStart -benchtime 1x -sites 12 -workers 5 -routers 10 -start-timeout 80s -executable BINARY
+```
+
+The time is until a new fleet has rolled out a small version. Engines start at once, and round trips of 80-250 ms are simulated. The three fleets ran at the same time on an AMD EPYC VM, old and new alternately, three times each.
+
+| Sites x workers x routers | Cores | 4536d6f7 | 42446fdd |
+| --- | --- | --- | --- |
+| 12 x 5 x 10 | 8 | Not within 80 s | 22.2, 17.4, 14.4 s |
+| 12 x 5 x 10 | 4 | Not within 80 s | **Not within 80 s** |
+| 30 x 5 x 10 | 20 | Not within 80 s | **Not within 80 s** |
