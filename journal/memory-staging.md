@@ -73,8 +73,6 @@ Only the chosen one was built.
 - The first allocator could fill `/dev/shm`, through which an engine's ranks communicate.
 - Releasing a copy during a swap failed that swap, which is why loads pin the directory.
 
-## Not done
+## Later
 
-- A version that does not fit in memory is still hashed before and after each swap. A restart reads its versions from the disk.
-- The benchmark has one origin, and its operator is outside the emulated links. It charges neither cold reads nor the cache of coded blocks, which is never fsynced.
-- Not measured: a cold base, a push from S3, 1 TB, a real disk, and huge pages in fragmented memory.
+[The next entry](push-cpu.md) replaces the origin's copy in memory, and has the later measurements. Huge pages in fragmented memory, and a real disk, were not measured.

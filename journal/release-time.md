@@ -69,3 +69,12 @@ and 8.32, 8.15 and 7.69 s for the rollback. No request failed. Their leader was 
 
 In the relay's simulation, initial windows of 20-80 kB for each source, and windows that grow two or three times as fast, each changed the time by under 0.1 s. The start waits for the manifest, not for the windows.
 Larger default blocks would halve the manifest, but they would also change the digest of every small model.
+
+## Fetching the manifest early
+
+In the relay's simulation of this fleet, over 4 seeds, a transfer of 45.2 s took 49.6-49.9 s, and 47.3-47.6 s if the workers had the manifest. The links were then 90% full after 1.5-2 s instead of 3.5-4 s.
+
+So the worker that would fetch the manifest for its site now does that when a version is registered. On real processes, with 12 sites of one worker and one run each, staging 75.1 MB took 79.0 s before and 78.2 s after.
+The whole scenario was not rerun for this. A rollout with `--push` gains nothing, and at full scale the gain is a round trip.
+
+Passing the manifest from site to site was not built: three rounds of 0.22 s and a round trip take as long as the 1.1 s for which ten copies occupy the two links.
