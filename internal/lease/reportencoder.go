@@ -53,6 +53,9 @@ func (h *Holder) CompressReport(now clock.Reading, request *controlv1.RenewReque
 	if !request.GetCoverage().GetOmitsWorkers() && (h.isRecovering || encoder.nextWorkers.HasPassed(now)) {
 		h.addWorkers(now, request, workers, isCompressible)
 	}
+	if isCompressible && len(encoder.sentLists) > 0 {
+		request.Coverage.LatestWorkersId = encoder.sentLists[len(encoder.sentLists)-1].ID
+	}
 	if isCompressible && h.hasHeldLease {
 		h.omitRecentMeasurements(now, request)
 	}

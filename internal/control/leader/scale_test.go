@@ -47,6 +47,8 @@ type scaledRouter struct {
 	hiddenCount int
 	// hasSentWorkers means that a request has had worker reports, or a delta.
 	hasSentWorkers bool
+	// losesWorkers means that such requests do not reach the leader.
+	losesWorkers bool
 }
 
 type delayedResponse struct {
@@ -160,7 +162,12 @@ func (f *scaledFleet) renewIfDue(router *scaledRouter, observesReport bool) {
 	sent, received := router.NewRequest(f.now, f.getRouterReport(router)), &controlv1.RenewRequest{}
 	sent.PersistedTtlLimitIndex = router.GetEpochRecord().GetTtlLimit().GetLogIndex()
 	router.CompressReport(f.now, sent)
-	router.hasSentWorkers = router.hasSentWorkers || sent.GetWorkersId() != 0 || sent.GetWorkerDelta() != nil
+	if sent.GetWorkersId() != 0 || sent.GetWorkerDelta() != nil {
+		router.hasSentWorkers = true
+		if router.losesWorkers {
+			return
+		}
+	}
 	encoded, err := proto.Marshal(sent)
 	require.NoError(f.t, err)
 	start := time.Now()

@@ -55,7 +55,7 @@ func (l *leader) updateWorkerView(view *routerView, request *controlv1.RenewRequ
 		view.lists, changed = view.lists[workerdelta.FindList(view.lists, delta.GetBaseId()):], list.Workers
 		view.addList(list)
 	}
-	if view.hasOwnWorkers() {
+	if view.hasOwnWorkers() && (view.coverage == nil || view.coverage.GetLatestWorkersId() == view.lists[len(view.lists)-1].ID) {
 		view.workersSeenIndex = view.renewal.GetSeenIndex()
 	}
 	return changed

@@ -77,6 +77,26 @@ func TestGateIgnoresTheLastReportOfADeadReporter(t *testing.T) {
 	require.Contains(t, f.getStatus().GetRollout().GetReason(), "s0 has verified 24 of 40 slots")
 }
 
+func TestRenewalDoesNotConfirmWorkersWhoseChangesWereLost(t *testing.T) {
+	f := newScaledFleet(t, 3, 10, 1)
+	f.routers[0].losesWorkers = true
+	f.crashWorker(f.workers[9], time.Hour)
+	exchangeBursts := func(duration time.Duration) {
+		for range duration / modelInterval {
+			f.routers[0].RequestRenewal() // Most of these follow a delta too soon to carry another.
+			f.exchangeFor(modelInterval)
+		}
+	}
+	exchangeBursts(4 * time.Second)
+	f.submitCommand(startV2)
+	exchangeBursts(20 * time.Second)
+	require.EqualValues(t, 1, f.GetState().GetDesiredState().GetEpoch(), "a wave was planned from a stale list")
+
+	f.routers[0].losesWorkers = false
+	f.exchangeFor(20 * time.Second)
+	require.EqualValues(t, 2, f.GetState().GetDesiredState().GetEpoch())
+}
+
 func TestNewLeaderGetsOneReportForEachSite(t *testing.T) {
 	for _, isAnnounced := range []bool{true, false} {
 		f := newReportingFleet(t)

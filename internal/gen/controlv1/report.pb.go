@@ -604,10 +604,12 @@ type WorkerCoverage struct {
 	WorkerCount uint32                 `protobuf:"varint,1,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
 	// The site's other registered workers. Sorted.
 	UnreachedWorkers []string `protobuf:"bytes,2,rep,name=unreached_workers,json=unreachedWorkers,proto3" json:"unreached_workers,omitempty"`
-	// The router follows RenewResponse.omit_workers. Otherwise a request without workers confirms the earlier ones.
+	// The router follows RenewResponse.omit_workers. Otherwise a request without workers confirms those of latest_workers_id.
 	OmitsWorkers bool `protobuf:"varint,3,opt,name=omits_workers,json=omitsWorkers,proto3" json:"omits_workers,omitempty"`
 	// The highest log index in the reached workers' epoch records.
 	HighestLogIndex uint64 `protobuf:"varint,4,opt,name=highest_log_index,json=highestLogIndex,proto3" json:"highest_log_index,omitempty"`
+	// The ID of the latest list that the router has sent, in this request or in an earlier one, which may be lost.
+	LatestWorkersId uint64 `protobuf:"fixed64,5,opt,name=latest_workers_id,json=latestWorkersId,proto3" json:"latest_workers_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *WorkerCoverage) GetOmitsWorkers() bool {
 func (x *WorkerCoverage) GetHighestLogIndex() uint64 {
 	if x != nil {
 		return x.HighestLogIndex
+	}
+	return 0
+}
+
+func (x *WorkerCoverage) GetLatestWorkersId() uint64 {
+	if x != nil {
+		return x.LatestWorkersId
 	}
 	return 0
 }
@@ -1245,12 +1254,13 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aH\n" +
 	"\x1aUnmovableStreamCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdd\x01\n" +
 	"\x0eWorkerCoverage\x12!\n" +
 	"\fworker_count\x18\x01 \x01(\rR\vworkerCount\x12+\n" +
 	"\x11unreached_workers\x18\x02 \x03(\tR\x10unreachedWorkers\x12#\n" +
 	"\romits_workers\x18\x03 \x01(\bR\fomitsWorkers\x12*\n" +
-	"\x11highest_log_index\x18\x04 \x01(\x04R\x0fhighestLogIndex\"\xd3\x01\n" +
+	"\x11highest_log_index\x18\x04 \x01(\x04R\x0fhighestLogIndex\x12*\n" +
+	"\x11latest_workers_id\x18\x05 \x01(\x06R\x0flatestWorkersId\"\xd3\x01\n" +
 	"\vWorkerDelta\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12:\n" +
