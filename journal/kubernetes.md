@@ -48,3 +48,6 @@ Refusing such a worker was rejected: by then Kubernetes has stopped the old pod,
 Routers shut down without a failed request behind HAProxy, so they were expected to do so behind a Service. In the first run 2 of 4,041 attempts got 503 ([B570](bugs/B570-idle-connections-to-a-stopping-router.md)).
 Closing idle connections left 1 of 4,003: a stream that had begun before SIGTERM ended during the drain, and the client reused its connection 18 ms later, before it had seen the close.
 HTTP/1.1 cannot announce a close after the headers. So the chart's `withdrawal_delay` outlasts a stream, and such a request is served, with `Connection: close`. The cost is 100 s for each router's restart.
+
+After that, five runs on four busy cores reached the end, with no failed attempt in 4,729 to 22,332 responses each. The longest had the chart's default delay and 85 s streams. Three other runs stopped at
+two faults of the test: it compared names in different orders, and expected a router's new address as soon as its pod was ready. Engine delays were simulated, and the sites had no delay between them.
