@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
 
@@ -44,6 +45,41 @@ func TestRouterSpillsThroughOtherPeersOnceItsOwnHaveStopped(t *testing.T) {
 			response.requireLabel("1", "v1", "west")
 			finishStream(stream, response)
 		}
+	})
+}
+
+func TestRouterReplacesPeersThatStayConnectedAndOfferNothing(t *testing.T) {
+	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
+		fleet.addWorker("west", 4)
+		east, west := fleet.addRouters()
+		for _, peer := range west[:2] {
+			fleet.control.Update(func(state routertest.ControlState) { state.Grants[peer.node.Identity.Name] = nil })
+			peer.clock.offset.Add(int64(2 * routertest.LeaseTTL))
+		}
+		time.Sleep(5 * time.Second)
+		east[0].waitForMetric("connected_peers", 4)
+		stream, response := fleet.openStream(east[0])
+		finishStream(stream, response)
+	})
+}
+
+func TestRouterReplacesFrozenPeersBeforeTheirLinksTimeOut(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		fleet.addWorker("west", 4)
+		east, west := fleet.addRouters()
+		fleet.serveStreams(sendGreeting)
+		fleet.nodes.Network.Partition(nodetest.GetHost(west[0].node), nodetest.GetHost(west[1].node))
+		var responses []<-chan *testResponse
+		for range 30 {
+			responses = append(responses, east[0].startChat(streamedChat))
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, response := range responses {
+			receiveValue(t, response).requireGreeting()
+		}
+		fleet.nodes.Network.Heal()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 2, east[0].readMetric("connected_peers"))
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/net/transport"
-	"github.com/gulmora/gulmora/internal/router/spill"
 )
 
 const (
@@ -22,14 +21,12 @@ const (
 	peerSilenceTimeout = 1250 * time.Millisecond
 )
 
-// connector keeps a link open to each worker of this site and to the routers of spill.ListPeers.
+// connector keeps a link open to each worker of this site and to the routers of peerSelection.
 type connector struct {
 	*services
 	name    core.NodeName
 	flusher *flusher
 	dialer  *transport.Dialer
-	// unreachablePeers has each peer whose first link has failed, until that link has opened again or is no longer needed.
-	unreachablePeers lockedSet[core.Member]
 }
 
 // run runs one maintainConnection for each needed link.
@@ -68,13 +65,10 @@ func (c *connector) listNeededLinks() map[linkKey]bool {
 			keys[linkKey{member: member}] = true
 		}
 	}
-	routers := controlapi.ListMembers(registry, core.RoleRouter)
-	peers := spill.ListPeers(routers, c.name, c.site, func(router core.Member) bool {
-		return !c.unreachablePeers.hasElement(router) && !controlapi.IsDrained(registry, controlapi.FindMember(registry, router.Name))
-	})
 	c.scheduler.mutex.Lock()
 	defer c.scheduler.mutex.Unlock()
-	c.scheduler.peers.addLinks(keys, peers, routers)
+	peers := c.scheduler.peers.selection.selectPeers(registry, core.Member{Name: c.name, Site: c.site}, time.Now())
+	c.scheduler.peers.addLinks(keys, peers, controlapi.ListMembers(registry, core.RoleRouter))
 	return keys
 }
 
@@ -88,7 +82,6 @@ func (c *connector) maintainConnection(ctx context.Context, key linkKey) {
 	for isFirstAttempt := true; ctx.Err() == nil; isFirstAttempt = false {
 		conn, err := c.dialer.DialStreaming(ctx, member, protocol)
 		if err == nil {
-			c.recordReachability(key, true)
 			connectedAt := time.Now()
 			logger.Info("upstream connected")
 			err = c.runLink(ctx, key, conn)
@@ -99,22 +92,19 @@ func (c *connector) maintainConnection(ctx context.Context, key linkKey) {
 		if (conn != nil || isFirstAttempt) && ctx.Err() == nil {
 			logger.Warn("upstream unavailable", "error", err)
 		}
-		c.recordReachability(key, false)
+		if member.Role == core.RoleRouter && key.index == 0 && ctx.Err() == nil {
+			c.replacePeer(member)
+		}
 		_ = reconnection.Wait(ctx)
 	}
-	c.recordReachability(key, true)
 }
 
-func (c *connector) recordReachability(key linkKey, isReachable bool) {
-	switch {
-	case key.member.Role != core.RoleRouter || key.index != 0 || isReachable != c.unreachablePeers.hasElement(key.member):
-		return
-	case isReachable:
-		c.unreachablePeers.removeElement(key.member)
-	default:
-		c.unreachablePeers.addElement(key.member)
+func (c *connector) replacePeer(member core.Member) {
+	c.scheduler.mutex.Lock()
+	defer c.scheduler.mutex.Unlock()
+	if c.scheduler.peers.selection.replacePeer(member, time.Now()) {
+		c.scheduler.peers.linksChanged.Notify()
 	}
-	c.scheduler.peers.linksChanged.Notify()
 }
 
 func (c *connector) runLink(ctx context.Context, key linkKey, conn net.Conn) error {

@@ -3,12 +3,14 @@ package dispatch
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/traffic"
 )
 
@@ -63,7 +65,8 @@ func (m *monitor) run(ctx context.Context) {
 // checkPeers retries the streamed requests of a silent peer that have no token yet. Others wait for the
 // link's timeout: not every stream can resume, and an unstreamed request may have run for minutes.
 func (m *monitor) checkPeers(now time.Time) {
-	for _, silent := range m.scheduler.checkUpstreams(now) {
+	_, err := m.lease.Admit(core.DefaultCohort)
+	for _, silent := range m.scheduler.checkUpstreams(now, err == nil || errors.Is(err, lease.ErrPaused)) {
 		visitStreams(silent, func(stream *Stream) {
 			if !stream.response.isPinned() && stream.request.GetIsStreamed() {
 				stream.abandonAttempt(retryPeerSilent)

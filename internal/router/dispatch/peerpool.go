@@ -25,7 +25,8 @@ func (p *peer) applyRegistry(registry *controlv1.Registry) {
 
 // peerPool is the connected peers. It performs the effects of their paths. scheduler.mutex guards it.
 type peerPool struct {
-	members []*peer
+	members   []*peer
+	selection peerSelection
 	// linksChanged is notified when the needed links may have changed.
 	linksChanged wakeup.Signal
 	// The buffers of choosePeer.

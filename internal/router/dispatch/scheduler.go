@@ -92,10 +92,13 @@ func (s *scheduler) updateRolloutWindowLocked(now time.Time) {
 }
 
 // checkUpstreams does the periodic work, and returns the links of silent peers.
-func (s *scheduler) checkUpstreams(now time.Time) (silent []*upstream) {
+func (s *scheduler) checkUpstreams(now time.Time, hasLease bool) (silent []*upstream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateRolloutWindowLocked(now)
+	if s.peers.selection.checkPeers(s.peers.members, hasLease, now) {
+		s.peers.linksChanged.Notify()
+	}
 	isWaiting := s.queue.IsRolloutLimitingCapacity(now) && s.queue.CountAboveLowPriority() > 0
 	return s.peers.probePeers(now, isWaiting || s.isDrainingStreams)
 }

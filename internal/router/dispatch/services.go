@@ -88,13 +88,6 @@ func (s *lockedSet[Element]) addElement(element Element) {
 	s.elements[element] = struct{}{}
 }
 
-func (s *lockedSet[Element]) hasElement(element Element) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, exists := s.elements[element]
-	return exists
-}
-
 func (s *lockedSet[Element]) removeElement(element Element) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -155,6 +155,9 @@ func (p *Path[C]) GetSpareSlots(now time.Time, digest core.Digest, purpose Purpo
 	return int(offeredCount) - max(p.countStreams()-p.reportedStreamCount, 0), true
 }
 
+// OffersVersion reports whether the router's last offer had any version for new requests, full or not.
+func (p *Path[C]) OffersVersion() bool { return len(p.capacity.GetVersions()) > 0 }
+
 // ListVersions returns the versions for which the router takes new requests.
 func (p *Path[C]) ListVersions(now time.Time) (digests []core.Digest) {
 	if !p.takesRequests(now) {

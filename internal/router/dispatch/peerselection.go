@@ -1,0 +1,83 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/router/spill"
+)
+
+const (
+	// firstAnswerTimeout allows for a handshake and a probe at a round trip of 250 ms. The kernel of a frozen peer still accepts connections.
+	firstAnswerTimeout = 1500 * time.Millisecond
+	// peerRecoveryDuration is how long a replaced peer must be usable before its replacement retires.
+	peerRecoveryDuration = 3 * time.Second
+)
+
+// peerSelection decides which routers of other sites this one keeps links to. scheduler.mutex guards it.
+type peerSelection struct {
+	selected map[core.Member]*selectedPeer
+}
+
+type selectedPeer struct {
+	// siteHasWorkers means that the peer should offer a version.
+	siteHasWorkers bool
+	// answerDeadline is zero once the peer has answered.
+	answerDeadline time.Time
+	// isReplaced means that the next router of its site is selected too. The peer keeps its link, and takes what requests it can.
+	isReplaced bool
+	unusableAt time.Time
+}
+
+// selectPeers returns spill.ListPeers for the router self, and forgets every other peer.
+func (s *peerSelection) selectPeers(registry *controlv1.Registry, self core.Member, now time.Time) []core.Member {
+	peers := spill.ListPeers(controlapi.ListMembers(registry, core.RoleRouter), self.Name, self.Site, func(router core.Member) bool {
+		known := s.selected[router]
+		return (known == nil || !known.isReplaced) && !controlapi.IsDrained(registry, controlapi.FindMember(registry, router.Name))
+	})
+	workerSites, earlier := map[core.SiteName]bool{}, s.selected
+	for _, worker := range controlapi.ListMembers(registry, core.RoleWorker) {
+		workerSites[worker.Site] = true
+	}
+	s.selected = make(map[core.Member]*selectedPeer, len(peers))
+	for _, member := range peers {
+		if s.selected[member] = earlier[member]; earlier[member] == nil {
+			s.selected[member] = &selectedPeer{answerDeadline: now.Add(firstAnswerTimeout)}
+		}
+		s.selected[member].siteHasWorkers = workerSites[member.Site]
+	}
+	return peers
+}
+
+// replacePeer records that member is unusable at now, and reports whether the selection must change.
+func (s *peerSelection) replacePeer(member core.Member, now time.Time) (hasChanged bool) {
+	known := s.selected[member]
+	if known == nil {
+		return false
+	}
+	hasChanged, known.isReplaced, known.unusableAt = !known.isReplaced, true, now
+	return hasChanged
+}
+
+// checkPeers replaces each peer that is silent or congested, or that offers no version because it stops or has lost its lease or its workers.
+// It reports whether the selection must change. Without hasLease only a failed link replaces a peer, so that a starting fleet keeps few links.
+func (s *peerSelection) checkPeers(connected []*peer, hasLease bool, now time.Time) (hasChanged bool) {
+	for member, known := range s.selected {
+		isUsable := false
+		if index := slices.IndexFunc(connected, func(listed *peer) bool { return listed.member == member }); index >= 0 && connected[index].path.GetState(now) != spill.PathSilent {
+			path := &connected[index].path
+			known.answerDeadline = time.Time{}
+			isUsable = !hasLease || path.GetState(now) == spill.PathOpen && (path.OffersVersion() || !known.siteHasWorkers)
+		}
+		switch {
+		case !isUsable && (known.isReplaced || hasLease && now.After(known.answerDeadline)):
+			hasChanged = s.replacePeer(member, now) || hasChanged
+		case known.isReplaced && now.Sub(known.unusableAt) >= peerRecoveryDuration:
+			known.isReplaced, hasChanged = false, true
+		}
+	}
+	return hasChanged
+}
