@@ -206,6 +206,9 @@ func (l *Lease) GetRemaining(now clock.Reading) time.Duration {
 	return max(l.granted.expiry.GetRemaining(now), l.extended.expiry.GetRemaining(now))
 }
 
+// HasExtension reports whether an extension is in force, also one that the grants outlast.
+func (l *Lease) HasExtension(now clock.Reading) bool { return l.extended.expiry.GetRemaining(now) > 0 }
+
 // IsExtended reports whether the lease depends on the witnesses, because its extension outlasts its grants.
 func (l *Lease) IsExtended(now clock.Reading) bool {
 	return l.extended.expiry.GetRemaining(now) > l.granted.expiry.GetRemaining(now)

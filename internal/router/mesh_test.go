@@ -14,14 +14,15 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
 
 // addRouters adds five routers to each of two sites, and returns once each has links to exactly two. They are in the order of their rings.
-func (f *testFleet) addRouters() (east, west []*testRouter) {
+func (f *testFleet) addRouters(options ...func(*router.Config)) (east, west []*testRouter) {
 	for site, routers := range map[core.SiteName]*[]*testRouter{"east": &east, "west": &west} {
 		for range 5 {
-			*routers = append(*routers, f.startRouter(site))
+			*routers = append(*routers, f.startRouter(site, options...))
 		}
 		slices.SortFunc(*routers, func(a, b *testRouter) int { return cmp.Compare(a.node.Identity.Name, b.node.Identity.Name) })
 	}
@@ -60,6 +61,20 @@ func TestRouterReplacesPeersThatStayConnectedAndOfferNothing(t *testing.T) {
 		east[0].waitForMetric("connected_peers", 4)
 		stream, response := fleet.openStream(east[0])
 		finishStream(stream, response)
+	})
+}
+
+func TestRouterReplacesStoppingPeersWhileTheyStillServe(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+		const withdrawalDelay = 3 * time.Second
+		fleet.addWorker("west", 4)
+		east, west := fleet.addRouters(func(config *router.Config) { config.WithdrawalDelay = withdrawalDelay })
+		for _, peer := range west[:2] {
+			go peer.stop()
+		}
+		time.Sleep(withdrawalDelay / 2)
+		require.Equal(t, 4, east[0].readMetric("spill_targets"))
+		time.Sleep(2 * withdrawalDelay)
 	})
 }
 
@@ -108,20 +123,26 @@ func TestReplacementPeerKeepsItsStreamsAndThenCloses(t *testing.T) {
 }
 
 func TestQuarantineReachesRoutersThatHaveNoLinkToItsSource(t *testing.T) {
-	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-		for range 3 {
-			fleet.addWorker("east", 4)
-			fleet.addWorker("west", 4)
-		}
-		east, west := fleet.addRouters()
-		var crashCount atomic.Uint64
-		fleet.serveStreams(func(stream *routertest.Stream) {
-			stream.End(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: crashCount.Add(1)})
+	for name, sourceWorkerCount := range map[string]int{"source with workers": 3, "source without workers": 0} {
+		t.Run(name, func(t *testing.T) {
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				for range sourceWorkerCount {
+					fleet.addWorker("east", 4)
+				}
+				for range 5 {
+					fleet.addWorker("west", 4)
+				}
+				east, west := fleet.addRouters()
+				var crashCount atomic.Uint64
+				fleet.serveStreams(func(stream *routertest.Stream) {
+					stream.End(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: crashCount.Add(1)})
+				})
+				for _, target := range slices.Concat(east, west) {
+					target.sendChat(unstreamedChat).requireRefusal(http.StatusBadRequest, "request_quarantined")
+					time.Sleep(time.Second)
+				}
+				require.EqualValues(t, 2, crashCount.Load())
+			})
 		})
-		for _, target := range append(east[:1], west...) {
-			target.sendChat(unstreamedChat).requireRefusal(http.StatusBadRequest, "request_quarantined")
-			time.Sleep(time.Second)
-		}
-		require.EqualValues(t, 2, crashCount.Load())
-	})
+	}
 }

@@ -53,6 +53,7 @@ func (r *router) checkReadiness() error {
 // that. A router that already refuses requests has no reason to wait.
 func (r *router) withdrawFromService(ctx context.Context, delay time.Duration) {
 	r.isStopping.Store(true)
+	r.dispatcher.AnnounceStop()
 	if r.dispatcher.CheckReadiness() == nil {
 		r.node.Logger.Info("waiting for load balancers to withdraw the router", "withdrawal_delay", delay.String())
 		_ = backoff.Sleep(ctx, delay)

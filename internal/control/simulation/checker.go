@@ -157,7 +157,7 @@ func (c *checker) checkLiveSet(state *state.State) {
 		}
 		if isBlocked := checked.isBlocked(state); isBlocked && !checked.admitsRequests() {
 			continue
-		} else if !checked.isExtended() && (!isBlocked || !state.HasWitnesses()) {
+		} else if !checked.isExtended() && (!isBlocked || !checked.holder.GetLease().HasExtension(checked.Now())) {
 			reportViolation(InvariantLiveSet, "%s has a lease but is not a live holder", checked.Name)
 		}
 		if gate, site := state.EvaluateGate(0, (*controlv1.Holder).GetRenewal), string(checked.Site); !gate.IsSiteLive(site) && !slices.Contains(gate.ExtendedSites, site) {

@@ -76,8 +76,10 @@ type Capacity struct {
 	// The versions that the site lacks, and that a third site offers it. A router
 	// that reaches no site with such a version may send its requests with may_relay.
 	RelayedDigests [][]byte `protobuf:"bytes,6,rep,name=relayed_digests,json=relayedDigests,proto3" json:"relayed_digests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The router will soon withdraw this offer, so the receiver connects to another one of its site.
+	IsAboutToStop bool `protobuf:"varint,180,opt,name=is_about_to_stop,json=isAboutToStop,proto3" json:"is_about_to_stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -150,6 +152,13 @@ func (x *Capacity) GetRelayedDigests() [][]byte {
 		return x.RelayedDigests
 	}
 	return nil
+}
+
+func (x *Capacity) GetIsAboutToStop() bool {
+	if x != nil {
+		return x.IsAboutToStop
+	}
+	return false
 }
 
 // VersionCapacity is the free stream slots of the workers that have one version ready. Offers
@@ -294,14 +303,15 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\xec\x02\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
 	"\x12resumable_versions\x18\x03 \x03(\v2\".gulmora.router.v1.VersionCapacityR\x11resumableVersions\x12'\n" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
 	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12'\n" +
-	"\x0frelayed_digests\x18\x06 \x03(\fR\x0erelayedDigests\"\xc9\x01\n" +
+	"\x0frelayed_digests\x18\x06 \x03(\fR\x0erelayedDigests\x12(\n" +
+	"\x10is_about_to_stop\x18\xb4\x01 \x01(\bR\risAboutToStop\"\xc9\x01\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +

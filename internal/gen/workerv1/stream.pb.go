@@ -799,10 +799,12 @@ func (x *End) GetNeedsRetry() bool {
 // SuspectUpdates tells routers about requests that may crash engines. Workers
 // relay it between the routers of their site.
 type SuspectUpdates struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Updates       []*SuspectUpdate       `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Updates []*SuspectUpdate       `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	// The sender is a router without a worker to relay the updates, so the receiving router publishes them as its own.
+	NeedsPublication bool `protobuf:"varint,180,opt,name=needs_publication,json=needsPublication,proto3" json:"needs_publication,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SuspectUpdates) Reset() {
@@ -840,6 +842,13 @@ func (x *SuspectUpdates) GetUpdates() []*SuspectUpdate {
 		return x.Updates
 	}
 	return nil
+}
+
+func (x *SuspectUpdates) GetNeedsPublication() bool {
+	if x != nil {
+		return x.NeedsPublication
+	}
+	return false
 }
 
 // SuspectUpdate is one observation of a request.
@@ -1119,9 +1128,10 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x16crash_age_milliseconds\x18\f \x01(\rR\x14crashAgeMilliseconds\x12\x1f\n" +
 	"\vneeds_retry\x18\r \x01(\bR\n" +
 	"needsRetryB\x15\n" +
-	"\x13_cached_token_count\"L\n" +
+	"\x13_cached_token_count\"z\n" +
 	"\x0eSuspectUpdates\x12:\n" +
-	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\"\xab\x04\n" +
+	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\x12,\n" +
+	"\x11needs_publication\x18\xb4\x01 \x01(\bR\x10needsPublication\"\xab\x04\n" +
 	"\rSuspectUpdate\x129\n" +
 	"\x04kind\x18\x01 \x01(\x0e2%.gulmora.worker.v1.SuspectUpdate.KindR\x04kind\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x19\n" +

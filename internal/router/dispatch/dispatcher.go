@@ -140,6 +140,9 @@ func (d *Dispatcher) CheckReadiness() error {
 	}
 }
 
+// AnnounceStop tells the routers of other sites to connect to a replacement, while this one still serves them.
+func (d *Dispatcher) AnnounceStop() { d.isAboutToStop.Store(true) }
+
 // Drain refuses new requests and waits for the open ones. It fails those that
 // remain when ctx ends.
 func (d *Dispatcher) Drain(ctx context.Context) {

@@ -20,6 +20,8 @@ const (
 // peerSelection decides which routers of other sites this one keeps links to. scheduler.mutex guards it.
 type peerSelection struct {
 	selected map[core.Member]*selectedPeer
+	// unleasedAt is the last check at which this router had no lease.
+	unleasedAt time.Time
 }
 
 type selectedPeer struct {
@@ -62,18 +64,23 @@ func (s *peerSelection) replacePeer(member core.Member, now time.Time) (hasChang
 	return hasChanged
 }
 
-// checkPeers replaces each peer that is silent or congested, or that offers no version because it stops or has lost its lease or its workers.
-// It reports whether the selection must change. Without hasLease only a failed link replaces a peer, so that a starting fleet keeps few links.
+// checkPeers replaces each peer that is silent, congested or about to stop, or that offers no version because it has lost its lease or its workers.
+// It reports whether the selection must change. Until this router has had its lease for peerRecoveryDuration, only a failed link replaces a peer,
+// so that a starting fleet keeps few links.
 func (s *peerSelection) checkPeers(connected []*peer, hasLease bool, now time.Time) (hasChanged bool) {
+	if !hasLease {
+		s.unleasedAt = now
+	}
+	isStarting := now.Sub(s.unleasedAt) < peerRecoveryDuration
 	for member, known := range s.selected {
 		isUsable := false
 		if index := slices.IndexFunc(connected, func(listed *peer) bool { return listed.member == member }); index >= 0 && connected[index].path.GetState(now) != spill.PathSilent {
 			path := &connected[index].path
 			known.answerDeadline = time.Time{}
-			isUsable = !hasLease || path.GetState(now) == spill.PathOpen && (path.OffersVersion() || !known.siteHasWorkers)
+			isUsable = isStarting || path.GetState(now) == spill.PathOpen && (path.HasLastingOffer() || !known.siteHasWorkers)
 		}
 		switch {
-		case !isUsable && (known.isReplaced || hasLease && now.After(known.answerDeadline)):
+		case !isUsable && (known.isReplaced || !isStarting && now.After(known.answerDeadline)):
 			hasChanged = s.replacePeer(member, now) || hasChanged
 		case known.isReplaced && now.Sub(known.unusableAt) >= peerRecoveryDuration:
 			known.isReplaced, hasChanged = false, true

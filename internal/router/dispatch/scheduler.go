@@ -344,7 +344,7 @@ func (s *scheduler) sendSuspectsToPeers(updates *workerv1.SuspectUpdates) {
 	}
 }
 
-// sendSuspectUpdate is a suspect.Publisher.
+// sendSuspectUpdate is a suspect.Publisher. The peers of all routers of one site together are the whole fleet, and only workers connect those routers.
 func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) (roundTrip time.Duration) {
 	roundTrip = s.getLongestRoundTrip() + announcementMargin
 	updates := &workerv1.SuspectUpdates{Updates: []*workerv1.SuspectUpdate{update}}
@@ -358,10 +358,21 @@ func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) (roundTrip
 			connected.client.SendSuspects(updates)
 		}
 	}
+	if relayCount == 0 {
+		if index := slices.IndexFunc(s.peers.members, func(listed *peer) bool { return len(listed.path.ListVersions(now)) > 0 }); index >= 0 {
+			s.peers.members[index].path.ListLinks()[0].Connection.client.SendSuspects(&workerv1.SuspectUpdates{Updates: updates.GetUpdates(), NeedsPublication: true})
+		}
+	}
 	if s.routerCount <= 1 {
 		return 0
 	}
 	return roundTrip
+}
+
+func (s *scheduler) hasRelayWorker() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.workers.members, func(listed *worker) bool { return !listed.client.IsSilent(time.Now(), listed.silenceTimeout) })
 }
 
 // callWithLock returns the result of call, which runs with the scheduler's mutex held.

@@ -51,6 +51,8 @@ type services struct {
 	// streams has each Stream from its start until it is done.
 	streams    lockedSet[*Stream]
 	isStopping atomic.Bool
+	// isAboutToStop precedes isStopping by the withdrawal delay.
+	isAboutToStop atomic.Bool
 	// The monitor ticks clock, which measures how long an upstream has kept a stream waiting.
 	clock starvation.Clock
 }

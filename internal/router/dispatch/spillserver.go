@@ -82,6 +82,7 @@ func sampleOffer(router *services) spill.Offer {
 		return spill.Offer{}
 	}
 	offer := router.scheduler.sampleOffer()
+	offer.IsAboutToStop = router.isAboutToStop.Load()
 	if _, err := router.lease.ListAdmissions(); err != nil {
 		offer.Start, offer.Idle, offer.Queues, offer.Relayed = nil, nil, nil, nil
 	}
@@ -190,6 +191,12 @@ func (s *spillSession) HandleState(encoded []byte) error {
 // HandleSuspects implements streamlink.Handler.
 func (s *spillSession) HandleSuspects(updates *workerv1.SuspectUpdates) {
 	s.services.applySuspects(updates)
+	// Without a worker of its own, this router would pass the request on in a circle.
+	if updates.GetNeedsPublication() && s.services.scheduler.hasRelayWorker() {
+		for _, update := range updates.GetUpdates() {
+			s.services.scheduler.sendSuspectUpdate(update)
+		}
+	}
 }
 
 // spillSink sends a response to the ingress router. Its Flush always succeeds,

@@ -33,11 +33,13 @@ type Offer struct {
 	Queues map[core.Digest]QueueState
 	// Relayed is the versions that only other sites can serve.
 	Relayed map[core.Digest]bool
+	// IsAboutToStop means that the router will soon withdraw the offer.
+	IsAboutToStop bool
 }
 
 // EncodeCapacity returns the message that carries the offer.
 func (o Offer) EncodeCapacity() *routerv1.Capacity {
-	capacity := &routerv1.Capacity{ClusterVersion: core.LatestClusterVersion}
+	capacity := &routerv1.Capacity{ClusterVersion: core.LatestClusterVersion, IsAboutToStop: o.IsAboutToStop}
 	for digest, slotCount := range o.Start {
 		capacity.Versions = append(capacity.Versions, &routerv1.VersionCapacity{
 			Digest: digest[:], SpareSlots: slotCount, IdleSlots: o.Idle[digest], Queue: o.Queues[digest].encodeQueue(),
@@ -55,7 +57,7 @@ func (o Offer) EncodeCapacity() *routerv1.Capacity {
 // IsSimilar reports whether both offers have the same versions, with counts within a factor of 2.
 func (o Offer) IsSimilar(other Offer) bool {
 	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Migration.isSimilar(other.Migration) && o.Idle.isSimilar(other.Idle) &&
-		maps.Equal(o.Relayed, other.Relayed)
+		maps.Equal(o.Relayed, other.Relayed) && o.IsAboutToStop == other.IsAboutToStop
 }
 
 func (s SpareSlots) isSimilar(other SpareSlots) bool {

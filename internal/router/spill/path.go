@@ -155,8 +155,10 @@ func (p *Path[C]) GetSpareSlots(now time.Time, digest core.Digest, purpose Purpo
 	return int(offeredCount) - max(p.countStreams()-p.reportedStreamCount, 0), true
 }
 
-// OffersVersion reports whether the router's last offer had any version for new requests, full or not.
-func (p *Path[C]) OffersVersion() bool { return len(p.capacity.GetVersions()) > 0 }
+// HasLastingOffer reports whether the router offers any version for new requests, full or not, and is not about to stop.
+func (p *Path[C]) HasLastingOffer() bool {
+	return len(p.capacity.GetVersions()) > 0 && !p.capacity.GetIsAboutToStop()
+}
 
 // ListVersions returns the versions for which the router takes new requests.
 func (p *Path[C]) ListVersions(now time.Time) (digests []core.Digest) {

@@ -993,3 +993,33 @@
     - file: lease/keeper/recordwriter.go
       old: "w.dirtySince.Add(timeout)"
       new: "w.dirtySince.Add(time.Hour)"
+
+# Bugs that one seed in tens of thousands has shown.
+- name: wave-uses-cached-plan
+  rule: A wave is planned from the reports that let the gate pass (B226).
+  unit_test: {package: control/leader, name: TestCommitUsesTheReportThatLetsTheGatePass}
+  edits:
+    - file: control/leader/rollout.go
+      old: "a.selectCurrentWave()"
+      new: "a.selectWave()"
+- name: ready-sum-of-other-router
+  rule: The sum of ready slots is from the router that sent the workers' reports (B149).
+  unit_test: {package: control/leader, name: TestOutdatedSumOfAnotherRouterMakesNoWorkerReady}
+  edits:
+    - file: control/leader/fleet.go
+      old: "a.getSiteView(site.Site, a.now).renewal.GetCapacity()"
+      new: "site.Capacity"
+- name: unconfirmed-leader-refuses-override
+  rule: An override yields only to a leader whose history a router has confirmed (B148).
+  unit_test: {package: control/consensus, name: TestOverrideWaitsUntilRoutersHaveCheckedTheRefusingLeader}
+  edits:
+    - file: control/consensus/generation.go
+      old: "r.options.Application.IsHistoryConfirmed() && "
+      new: ""
+- name: replaced-generation-is-foreign
+  rule: The log that an override replaces is not foreign, whatever its group ID (B148).
+  unit_test: {package: control/consensus, name: TestOverrideOfARecoveryIsNotForeignOnceThatRecoveryHasChangedTheGroupID}
+  edits:
+    - file: control/consensus/generation.go
+      old: " || r.ReplacedGeneration == generation && generation > firstGeneration"
+      new: ""
