@@ -15,8 +15,24 @@ And 12 sites of 5 workers and 10 routers never started on busy machines, which w
 | **Two peers at evenly spaced positions of a ring** | 17,400 | Chosen. A site with fewer routers takes more peers, so every router has two links from each site. |
 | Links only to the nearest sites | Fewer | Not built. A cutover needs the spare slots of all sites. |
 
-An unreachable or drained peer stays in the list, and the next of the ring joins it. So there is no timer: a replacement is retired when its predecessor connects again, and closes when its streams have ended.
+An unreachable or drained peer stays in the list, and the next of the ring joins it. A replacement is retired once its predecessor is usable again, and closes when its streams have ended.
 A router now passes on every update of a suspect request that its workers relay, because its own links reach only some routers. Probes within 10 ms share one offer, which bounds their share of the lock at 1.6% (calculated).
+
+### Peers that stay connected
+
+At first only a failed link replaced a peer, which needed no timer. That was wrong ([B620](bugs/B620-connected-peers-without-an-offer.md)). In these single runs, a site of 4 routers has no running worker, and spills 40 requests/s to
+the only other site, at a simulated round trip of 80 ms. Three of that site's 6 routers, which are all the peers of one source, have a fault for 14 s. The figures are failed requests of about 550.
+
+| Fault | 4536d6f7 | Failed links only | Also congestion and empty offers | Also an announced stop |
+| --- | --- | --- | --- | --- |
+| Crash | 0 | 0 | 0 | |
+| Pause | 0 | 8 | 1 | 0 |
+| Silent loss of the network | 0 | 15 | 2 | |
+| Shutdown | 0 | 22 | 2 | 0 |
+| 20 kbit/s | 0 | 18 | 0 | |
+
+What remains is the four round trips to a replacement's first offer, of which the queue hides 190 ms. An idle third link would only move that to three simultaneous faults.
+A router judges offers only after 3 s with a lease of its own. Before that rule, the first epoch doubled the links for a moment.
 
 ## The start
 

@@ -347,3 +347,23 @@ A model that wrote none of them reviewed these changes.
 | The mixed group's registries are compared without their log index, node revocations and reference flags. | The leader changes those by itself after the raise. The members' whole states must still be equal. | Justified |
 | `TestJoinedWorkerRenewsItsCertificateUntilItIsRemoved` expects `is revoked`. | The call still fails, and `TestNoRefusalAdvisesRemovingARunningWorker` keeps the earlier refusal. | As strict |
 | `degraded-site.yaml` is new. | It has the target of 15 s, and allows no failure at another site. A leader's crash gets 25 s. | Stricter |
+
+## Changes from 2f6c0630: witnesses, sleeping engines and the prefix index
+
+A model that wrote none of them reviewed these changes.
+
+| Change | Check | Verdict |
+| --- | --- | --- |
+| The checker isolates a site only if it reaches neither majority. | It reads only the injected faults, and the bound is still one TTL. Under three sites, with `extension_limit: 0s` and after that limit, it is the old rule. It takes any running router for its site's witness. | As strict for the new design |
+| `quorum.yaml`'s `majority-crash` and `followers-pause` have no witnesses. | Their limits are the same. `control-outage.yaml` allows no failure under the same faults, and `both-majorities-crash` requires refusals with witnesses. | Stricter |
+| B136's test requires that there is no leader. | Its expected failure required the same. A test on real processes shows that the sites serve. | As strict |
+| A router with witnesses has no pause timeout. | No test or limit changed. A site that is cut off in an early activation queues for up to one TTL, not 3 s, before it refuses. | A changed behavior, within promise 5 |
+| Four pinned seeds are deleted. | Direct tests of B148, B149 and B226 fail with the fixes removed. Four new mutations keep checking that. | As strict |
+| `TestRecoveryWaitsForOneTTLAndEveryRouter` waits 10 s, not 5 s. | A stopped router may just have voted. The assertions are still exact. | Justified |
+| The live-set check accepted any blocked router that admits requests, if the fleet has witnesses. | It now requires that router to have an extension. | Less strict. Restored. |
+| The gate's check omits a blocked router that admits nothing. | It asks the router itself, for every cohort. | As strict |
+| The simulated operator stops a site that it drains in a recovery, and every fleet of three sites has witnesses. | docs/promises.md has that new assumption. With `extension_limit` 0 and no stop, 800 seeds had no violation. | A weaker promise with witnesses; as strict without |
+| `no-check-at-admission` removes two guards, and `poll-without-majority` names a fault. | The second guard reads the same expiry. Seeds 7 and 5 detect them, and pass without them. | As strict |
+| The new `long-prompt-spill` got another load, and a limit of 15 s in place of 10 s. | It measures 8.6 s, and 30 s with streams as the only load. Its other traffic had lost its limit, and has it again. | Still separates both |
+| The tests of affinity keys, of the origin's write buffer and of a dead ephemeral worker are deleted. | Their code is replaced, and tests of the same behavior exist for the prefix index, the coded log and the replacement. | Justified |
+| Two tests of packing have more streams. | Drains now start earlier, and the assertions are the same. | Justified |

@@ -20,5 +20,6 @@ traffic:
       mix: [{prompt_tokens: {mean: 20000, cv: 1.3, max: 100000}, output_tokens: {mean: 500, cv: 0.6, max: 1000}}]
 timeline: [{name: saturated, at: 45s, for: 75s}]
 windows:
-  - {name: all, group: long, max_failed: 0}
+  - {name: all, max_failed: 0}
+  - {name: long, group: long, max_failed: 0}
   - {name: saturated, group: long, from: saturated.start, to: saturated.end, max_first_token_p99: 15s}
