@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/node/eventlog"
 )
 
@@ -23,7 +24,7 @@ func listStates(log *eventlog.Log, since time.Time) (states []string) {
 }
 
 func TestChangesSurviveARestartAndADamagedFileDoesNotStopIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 		log := eventlog.Open(directory, logger)
 		for _, state := range []eventlog.State{eventlog.StateIdle, eventlog.StateFetching, eventlog.StateFetching, eventlog.StateReady} {
