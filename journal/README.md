@@ -14,6 +14,9 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [bake](bake.md): Judging a new version from a small canary.
 - [release-file](release-file.md): Engine settings, checks and previews that belong to a version.
 - [reference-table](reference-table.md): Confirming swaps during the transfer, by votes in one table.
+- [cutover-queue](cutover-queue.md): The limit of a cutover's queue, where drains departed from it, and what each change gained.
+- [sleeping-engines](sleeping-engines.md): Keeping a replaced engine asleep, swapping templates, and adopting engine commands.
+- [preparation](preparation.md): Which workers start a new engine when, why 65% takes three rounds, and the trial of a wake.
 
 ## Control group and leases
 
@@ -27,7 +30,8 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [site-withdrawal](site-withdrawal.md): Committing without a degraded site, and readmitting it.
 - [site-reports](site-reports.md): One reporter for each site, deltas, and the leader's work at 6,000 workers.
 - [registry-deltas](registry-deltas.md): How the registry reaches routers and workers.
-- [witness-leases](witness-leases.md): Serving without the control group: a protocol that is modelled, and not built yet.
+- [witness-leases](witness-leases.md): Serving without the control group, and not waiting for a dead router: the protocol, its models and its implementation.
+- [control-outage](control-outage.md): Moving workers without a leader, and why the default TTL stays 10 s.
 
 ## Routing
 
@@ -40,6 +44,8 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [dispatch-structure](dispatch-structure.md): Dividing the dispatch package into types with one job.
 - [ejection](ejection.md): Ejecting only the workers whose load does not explain their speed.
 - [slot-claims](slot-claims.md): Giving each freed slot to one of a site's routers, and draining beside a router that lags.
+- [prefix-index](prefix-index.md): Placing requests by a shared prefix index and prefill backlog, and counting load in tokens.
+- [mesh-and-start](mesh-and-start.md): Two peers in each site, and a fleet that starts at once.
 
 ## CPU cost of a request
 
@@ -56,6 +62,7 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [worker-engine](worker-engine.md): Verifying weights while an engine loads them.
 - [engine-lifecycle](engine-lifecycle.md): The state machine of a worker's engines, and its random test.
 - [vllm-reference](vllm-reference.md): vLLM's reference engine, what a fingerprint covers, and later versions of vLLM.
+- [real-engine-sleep](real-engine-sleep.md): Measuring a real engine's sleep, swapping its template, and each assumption about later vLLM.
 
 ## Transfer and storage
 
@@ -72,6 +79,7 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [push-checks](push-checks.md): Refusing incomplete models at the push.
 - [push-during-rollout](push-during-rollout.md): Staging a version while it uploads, and finding changed files with one hash.
 - [memory-staging](memory-staging.md): Staging in shared memory, the origin's coded log, and the time of a release at real rates.
+- [push-cpu](push-cpu.md): The processor time of a push, the origin's log without a copy in memory, and versions on the disk.
 
 ## Operations
 
@@ -80,6 +88,8 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 - [health-and-usage](health-and-usage.md): Health problems, traffic rates and usage records.
 - [operator-views](operator-views.md): Bake evidence, a client's version, slow workers and pausing.
 - [node-revocation](node-revocation.md): How a removal ends a node's certificates.
+- [rollout-timeline](rollout-timeline.md): Explaining a rollout from the nodes' events.
+- [kubernetes](kubernetes.md): Dead workers, tokens, the founding state and engines in images.
 
 ## Test methods
 

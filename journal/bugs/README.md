@@ -47,7 +47,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B128](B128-empty-node-relays-generation.md) | An empty control node relays another fleet's generation | fixed |
 | [B132](B132-last-origin.md) | Removing the last origin needs no confirmation | fixed |
 | [B135](B135-late-revocation-report.md) | Leases resume before a slow node reports its revocations | fixed |
-| [B136](B136-reboot-with-one-node-down.md) | A reboot of one control node while another is down needs an operator | open |
+| [B136](B136-reboot-with-one-node-down.md) | A reboot of one control node while another is down needs an operator | fixed |
 | [B137](B137-override-behind-partition.md) | An override while the majority runs behind a partition makes two groups | partly fixed |
 | [B145](B145-restore-after-new-key.md) | After `rotate-ca`, a restore locks a stopped ephemeral worker out | fixed |
 | [B147](B147-restore-of-an-earlier-backup-looks-foreign.md) | A restore of d2754fa's backup is abandoned when an old member returns | fixed |
@@ -88,6 +88,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B316](B316-restore-yields-to-a-leader-without-a-quorum.md) | A restore yields to a paused leader that has lost its quorum | fixed |
 | [B430](B430-unknown-workers-count-as-absent.md) | A new leader unregisters the ephemeral workers of a site whose list it lacks | fixed |
 | [B431](B431-textual-dnqualifier-stops-a-node.md) | A node does not start if its certificate's dnQualifier is no number | fixed |
+| [B610](B610-stale-worker-list-counts-as-fresh.md) | A wave is planned from a site's stale list of workers after a partition | fixed |
 
 ## Access
 
@@ -185,6 +186,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B294](B294-site-added-again-skips-checks.md) | A site that is removed and added again serves the version without its checks | fixed |
 | [B295](B295-urgent-start-ends-a-paused-bake.md) | `rollout start --urgent` ends a paused bake | fixed |
 | [B296](B296-queued-rollout-cannot-be-paused.md) | A queued rollout cannot be paused during the last wave of the one before it | fixed |
+| [B500](B500-load-outruns-a-returning-reference.md) | A fast rise of the load outruns the return of a reference worker | open |
 
 ## Swaps
 
@@ -205,6 +207,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B452](B452-stale-swap-fails-a-good-release.md) | A stale swap that fails a release check blocks a good release | partly fixed |
 | [B460](B460-upgrade-lifts-a-swap-ban.md) | An upgrade from 4536d6f7 lifts vLLM's bans of swaps | fixed |
 | [B461](B461-small-release-hides-stale-state.md) | Without a reference engine, a small release hides stale state that is in no tensor of the model | fixed |
+| [B600](B600-swap-keeps-a-configured-template.md) | A swap keeps the template that a wrapper script has named | fixed |
 
 ## Requests
 
@@ -266,7 +269,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B312](B312-delivered-request-fails-behind-a-backlog.md) | A spilled request that a worker is generating gets 503 after 20 s of congestion | fixed |
 | [B400](B400-long-prompt-ejects-a-healthy-worker.md) | A long prompt ejects a healthy worker, and that cascades | fixed |
 | [B440](B440-busy-slow-worker-is-never-ejected.md) | A slow worker with a high request rate is never ejected | fixed |
-| [B441](B441-warning-after-a-healthy-cutover.md) | A healthy cutover raises a warning after its last reload | open |
+| [B441](B441-warning-after-a-healthy-cutover.md) | A healthy cutover raises a warning after its last reload | fixed |
 | [B401](B401-usage-records-rotate-away.md) | The default rotation deletes usage records after 25 minutes | fixed |
 | [B402](B402-unknown-cache-hits-are-zero.md) | Usage records give 0 for unknown cache hits | fixed |
 | [B410](B410-unanswering-nameserver.md) | A nameserver that does not answer stops every new connection | fixed |
@@ -275,6 +278,10 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B413](B413-client-certificate-expiry.md) | Nothing reports the expiry of the certificate that clients see | fixed |
 | [B414](B414-full-kv-cache.md) | A full KV cache makes queued requests fail | fixed |
 | [B415](B415-llama-responses-default-limit.md) | `/v1/responses` ignores llama-server's default token limit | fixed |
+| [B510](B510-routers-race-for-idle-slots.md) | Routers race for the idle slots of low priority | fixed |
+| [B570](B570-idle-connections-to-a-stopping-router.md) | Behind a TCP load balancer, idle connections bring requests to a stopping router | fixed |
+| [B620](B620-connected-peers-without-an-offer.md) | A router cannot spill while its two peers are connected but unusable | fixed |
+| [B621](B621-quarantine-from-a-site-without-workers.md) | A quarantine from a site without workers reaches two routers of each other site | fixed |
 
 ## Engines and workers
 
@@ -319,6 +326,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B342](B342-engine-listens-on-every-address.md) | A worker accepts an engine that listens on every address | fixed |
 | [B343](B343-client-controls-the-engine.md) | A client's `chat_template` reaches the engine | fixed |
 | [B344](B344-seeded-stream-changes.md) | A stream with a `seed` changes when it migrates or resumes | fixed |
+| [B520](B520-empty-engine-controls-refused.md) | Empty or null engine controls get a 400 | fixed |
+| [B521](B521-second-port-unchecked.md) | An engine's other ports are not examined | fixed |
+| [B522](B522-time-wait-prevents-the-port-filter.md) | A connection in TIME_WAIT leaves an engine's port without its filter | fixed |
 
 ## Models and storage
 
