@@ -49,7 +49,9 @@ Old and new did not alternate. [Performance](../docs/performance.md) has the ran
 **What stands in the way.** The fix waits for the push, whose time the benchmark scales whole, including its constant round trips. The three roles share the machine, so 16 cores for each were not measured.
 At 1 TB the factor is 125. An earlier run with 4 MiB blocks, before the log had eight files, filled the link (309 s against 312 s), staged in 406 s and was durable in 511 s.
 The only later run had the withholding host, and gave 584 s. A cold base halves a worker's rate, because the write-back does not yield to the base's reads.
-A push from a bucket downloads the checkpoint twice and the base once, at about 8 CPU-s/GB.
+A push from a bucket downloads the checkpoint twice and the base once, at about 8 CPU-s/GB. With 32 readers, finished pages also evicted those of slower readers from
+the cache of 40. Dropping a finished page cut the download of a 600 MB fine-tune from 3.8-4.0 to 3.3 times its size, and the push from 2.9-3.1 s to 2.6-2.8 s
+(three alternating runs on 4 shared cores; 1.1-1.3 s from a directory). Each page is still a new allocation, which causes six times the page faults of a local push.
 
 With 244,000 blocks, as many as 1 TB has, 1 GB cost each role at most 33 CPU-s in all. No work grows faster than the block count.
 

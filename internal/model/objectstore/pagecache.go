@@ -37,12 +37,17 @@ func (c pageCache) ReadAt(path string, revision manifest.Revision, data []byte, 
 		return io.ErrUnexpectedEOF
 	}
 	for len(data) > 0 {
-		page, err := c.getPage(pageKey{path, offset - offset%pageSize}, revision)
+		key := pageKey{path, offset - offset%pageSize}
+		page, err := c.getPage(key, revision)
 		if err != nil {
 			return err
 		}
 		length := copy(data, page[offset%pageSize:])
 		data, offset = data[length:], offset+int64(length)
+		// Reads are sequential. A finished page would otherwise evict the page of a slower reader.
+		if offset%pageSize == 0 {
+			c.pages.Remove(key)
+		}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bufferpool"
+	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -138,7 +140,48 @@ func (v *Version) writeBackLog(ctx context.Context) error {
 
 // writeBackLoggedBlocks decodes, verifies, writes and fsyncs the logged ones of a run of one file's blocks.
 func (v *Version) writeBackLoggedBlocks(blocks manifest.BlockRange, buffer []byte) error {
-	var written []int
+	if err := v.repairSuspectLayout(); err != nil {
+		return err
+	}
+	path := v.files.getPath(v.manifest.LocateBlock(blocks.Start).FileIndex)
+	// Lanes share files, and Linux reports a failed write-back only to the descriptors that were open at that time.
+	err := disk.UseFile(v.files.fs, path, os.O_RDWR, func(file disk.File) error {
+		written, err := v.writeLoggedBlocks(file, blocks, buffer)
+		if err != nil || len(written) == 0 {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		return v.markWrittenBack(file, path, written)
+	})
+	if err != nil {
+		return v.faults.recordWriteError(err)
+	}
+	return nil
+}
+
+// markWrittenBack removes blocks from the log, unless a repair of the layout has replaced the file that has them.
+func (v *Version) markWrittenBack(file disk.File, path string, written []int) error {
+	v.layout.mutex.Lock()
+	defer v.layout.mutex.Unlock()
+	expected, fileErr := file.Stat()
+	actual, pathErr := v.files.fs.Stat(path)
+	if err := cmp.Or(fileErr, pathErr); err != nil {
+		return err
+	}
+	if !os.SameFile(expected, actual) {
+		return fmt.Errorf("%s was replaced during its write-back", path)
+	}
+	v.updateState(func() {
+		for _, index := range written {
+			v.removeFromLogLocked(index)
+		}
+	})
+	return nil
+}
+
+func (v *Version) writeLoggedBlocks(file disk.File, blocks manifest.BlockRange, buffer []byte) (written []int, err error) {
 	for index := blocks.Start; index < blocks.End; index++ {
 		if !v.IsLogged(index) {
 			continue
@@ -149,28 +192,18 @@ func (v *Version) writeBackLoggedBlocks(blocks manifest.BlockRange, buffer []byt
 			continue
 		}
 		if err == nil {
-			err = v.writeToDisk(index, buffer[:v.manifest.BlockLength(index)])
+			extent := v.manifest.LocateBlock(index)
+			_, err = file.WriteAt(buffer[:extent.Length], extent.Offset)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if base := v.codedLog.base.Load(); base != nil {
 			v.UseLoggedBlock(index, *base, func(coded *io.SectionReader) { v.handleCodedBlock(index, *base, coded) })
 		}
 		written = append(written, index)
 	}
-	if len(written) == 0 {
-		return nil
-	}
-	if err := v.files.syncPaths([]string{v.files.getPath(v.manifest.LocateBlock(blocks.Start).FileIndex)}); err != nil {
-		return v.faults.recordWriteError(err)
-	}
-	v.updateState(func() {
-		for _, index := range written {
-			v.removeFromLogLocked(index)
-		}
-	})
-	return nil
+	return written, nil
 }
 
 // canRestoreFromLog reports whether the version has lost blocks that its log and an intact base may have.

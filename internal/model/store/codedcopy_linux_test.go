@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/codec"
@@ -99,6 +101,13 @@ func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
 	f, fileSystem, version, resume := release.stageUntilWriteBack(t)
 	require.False(t, version.GetStatus().Durable)
 	require.ErrorIs(t, f.Remove(release.base.Digest()), store.ErrInUse)
+	copyDurableState := func(t *testing.T) (directory, logPath string) {
+		directory = t.TempDir()
+		fileSystem.mutex.Lock()
+		defer fileSystem.mutex.Unlock()
+		require.NoError(t, fileSystem.copyDurableTree(f.directory, directory))
+		return directory, filepath.Join(directory, "versions", release.target.Digest().String(), filepath.Base(listCodedLogs(t, version)[0]))
+	}
 
 	t.Run("power loss", func(t *testing.T) {
 		recovered := fileSystem.openAfterPowerLoss(t, f.directory)
@@ -109,11 +118,7 @@ func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
 		require.NoError(t, recovered.Remove(release.base.Digest()))
 	})
 	t.Run("power loss with a corrupt and a torn record", func(t *testing.T) {
-		directory := t.TempDir()
-		fileSystem.mutex.Lock()
-		require.NoError(t, fileSystem.copyDurableTree(f.directory, directory))
-		fileSystem.mutex.Unlock()
-		path := filepath.Join(directory, "versions", release.target.Digest().String(), filepath.Base(listCodedLogs(t, version)[0]))
+		directory, path := copyDurableState(t)
 		// Sequential writes use the segments in turn.
 		for segment, damage := range map[string]func(log []byte) []byte{
 			"0": func(log []byte) []byte { log[1000]++; return log },
@@ -127,11 +132,24 @@ func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
 		require.Equal(t, []int{0, 7}, listMissingBlocks(restored))
 		completeVersion(t, restored, release.target)
 	})
+	t.Run("power loss with a corrupt first and a torn last record in a log of one file", func(t *testing.T) {
+		directory, path := copyDurableState(t)
+		segments, err := os.ReadDir(path)
+		require.NoError(t, err)
+		var records []byte
+		for _, segment := range segments {
+			content, err := os.ReadFile(filepath.Join(path, segment.Name()))
+			require.NoError(t, err)
+			records = append(records, content...)
+		}
+		records[1000]++
+		require.NoError(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, records[:len(records)-1], 0o600)))
+		restored := stageModel(t, openStore(t, directory, store.Options{}), release.target)
+		require.Equal(t, []int{0, 7}, listMissingBlocks(restored))
+		completeVersion(t, restored, release.target)
+	})
 	t.Run("power loss with a base that is repaired later", func(t *testing.T) {
-		directory := t.TempDir()
-		fileSystem.mutex.Lock()
-		require.NoError(t, fileSystem.copyDurableTree(f.directory, directory))
-		fileSystem.mutex.Unlock()
+		directory, _ := copyDurableState(t)
 		require.NoError(t, faultdisk.CorruptVersion(directory, release.base.Digest(), release.base.BlockCount()))
 		recovered := openStore(t, directory, store.Options{})
 		restored := stageModel(t, recovered, release.target)
@@ -243,4 +261,18 @@ func TestLogOutlastsABaseThatIsCorruptDuringTheWriteBack(t *testing.T) {
 	completeVersion(t, base, release.base)
 	waitUntil(t, func() bool { return version.GetStatus().Durable })
 	completeVersion(t, version, release.target)
+}
+
+func TestFileThatIsRecreatedDuringTheWriteBackIsWrittenAgain(t *testing.T) {
+	release := newCodedRelease(t)
+	bubble.Run(t, func(t *testing.T) {
+		_, _, version, resume := release.stageUntilWriteBack(t)
+		time.Sleep(time.Second)
+		require.NoError(t, os.RemoveAll(version.Directory()))
+		require.NoError(t, version.Reverify(t.Context()))
+		resume()
+		time.Sleep(time.Minute)
+		require.True(t, version.GetStatus().Durable)
+		completeVersion(t, version, release.target)
+	})
 }

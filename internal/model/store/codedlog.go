@@ -241,6 +241,10 @@ func (l *codedLog) replay(ctx context.Context, baseDigest core.Digest, isStored 
 		defer base.close()
 		baseReader = uncheckedReader{base}
 	}
+	// An earlier build wrote one segment, at the directory's path.
+	if info, err := l.files.fs.Stat(l.getPath(baseDigest)); err == nil && !info.IsDir() {
+		return l.replaySegment(ctx, l.getPath(baseDigest), baseReader, isStored, write)
+	}
 	var err error
 	for index := range l.segments {
 		err = errors.Join(err, l.replaySegment(ctx, l.getSegmentPath(baseDigest, &l.segments[index]), baseReader, isStored, write))

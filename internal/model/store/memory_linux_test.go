@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -238,6 +240,45 @@ func TestDiskIsRepairedFromMemory(t *testing.T) {
 			f.requireDurable(t, version, m)
 		})
 	}
+}
+
+func TestModifiedDiskFileIsRepairedBeforeTheRelease(t *testing.T) {
+	for name, trigger := range map[string]func(*store.Version){"idle": func(*store.Version) {}, "released": (*store.Version).ReleaseMemory} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 1)
+			bubble.Run(t, func(t *testing.T) {
+				f := openMemoryStore(t)
+				version := storeModel(t, f.Store, m)
+				time.Sleep(time.Minute)
+				f.overwriteDiskFile(t, m)
+				trigger(version)
+				time.Sleep(2 * time.Second)
+				f.requireDurable(t, version, m)
+			})
+		})
+	}
+}
+
+func TestDiskFileModifiedDuringTheWriteBackIsRepairedBeforeTheRelease(t *testing.T) {
+	m := newModel(t, 1)
+	bubble.Run(t, func(t *testing.T) {
+		f := openMemoryStore(t)
+		version := stageModel(t, f.Store, m)
+		writeBlocks(t, version, m, 1)
+		time.Sleep(time.Minute)
+		f.overwriteDiskFile(t, m)
+		writeBlocks(t, version, m, listMissingBlocks(version)...)
+		version.ReleaseMemory()
+		f.waitForRelease(t, version)
+		expectedfailure.Run(t, "B644", func(t require.TestingT) { require.NoError(t, version.VerifyBlock(1)) })
+	})
+}
+
+// overwriteDiskFile also sets the modification time, because the write can fall in the same tick as the write-back.
+func (f *memoryFixture) overwriteDiskFile(t *testing.T, m testModel) {
+	t.Helper()
+	require.NoError(t, os.WriteFile(f.getDiskPath(m), make([]byte, len(m.contents[weightsPath])), 0o600))
+	require.NoError(t, os.Chtimes(f.getDiskPath(m), time.Time{}, time.Now()))
 }
 
 func TestPinDefersTheReleaseAndALoadedEngineSurvivesIt(t *testing.T) {

@@ -94,6 +94,12 @@ func (t *blockTable) isWritten(index int) bool {
 	return t.verified.Test(uint(index)) && !t.memory.unwritten.Test(uint(index)) && !t.log.blocks.Test(uint(index))
 }
 
+func (t *blockTable) hasWrittenAllBlocks() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getUnwrittenBytesLocked() == 0
+}
+
 func (t *blockTable) abandonMemoryLocked() (hasChanged bool) {
 	if t.memory.phase != memoryActive {
 		return false

@@ -53,7 +53,11 @@ func (l syncLoop) syncDirtyFiles(lost *bitset.BitSet) error {
 	}
 	if err != nil {
 		err = l.faults.recordWriteError(err)
+		l.waitForActiveWrites()
 		l.table.updateState(func() {
+			// The failure may also have dropped the pages that were written since beginSync.
+			laterBlocks, _ := l.table.durability.beginSync()
+			blocks.InPlaceUnion(laterBlocks)
 			if l.codedLog.base.Load() != nil {
 				l.table.discardLogLocked() // It may have lost a record, and a replay would end there.
 			}

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/shm"
@@ -52,7 +55,7 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	v := &Version{
 		manifest: m, files: files, codedLog: log, blockTable: table, faults: faults, layout: layout, lookupVersion: s.Lookup,
 		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults, codedLog: log},
-		blockWriter: &blockWriter{manifest: m, files: files, table: table, faults: faults, layout: layout},
+		blockWriter: &blockWriter{manifest: m, files: files, table: table, faults: faults, layout: layout, activeWrites: semaphore.NewWeighted(math.MaxInt64)},
 		scanner:     &blockScanner{manifest: m, budget: s.scans},
 		reservation: &spaceReservation{files: files, table: table, layout: layout, logger: logger},
 	}
@@ -92,7 +95,8 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 	}
 	if v.memoryCopy != nil {
 		v.background.Go(func() { v.memoryCopy.allocateAll(ctx) })
-		v.background.Go(func() { writeBackLoop{blockWriter: v.blockWriter, reader: v.blockReader, plan: plan}.run(ctx) })
+		writeBack := writeBackLoop{blockWriter: v.blockWriter, reader: v.blockReader, plan: plan, verifyFiles: v.verifyWrittenBlocks}
+		v.background.Go(func() { writeBack.run(ctx) })
 	}
 	v.background.Go(func() { resolver.reuseBlocks(ctx) })
 	v.background.Go(func() { v.reservation.reserveSpace(ctx, plan) })

@@ -17,6 +17,8 @@ const (
 	writeBackRunBytes  = 16 << 20
 	// maxWriteBackDirtyBytes keeps each fsync short. A long one would delay the others on the disk, and a removal.
 	maxWriteBackDirtyBytes = 2 * maxSyncBytes
+	// fileCheckInterval is the time between checks of the disk's files, once the write-back has ended.
+	fileCheckInterval = time.Second
 )
 
 // writeBackLoop copies the blocks of a memory copy to the disk, and releases the copy.
@@ -24,16 +26,21 @@ type writeBackLoop struct {
 	*blockWriter
 	reader *blockReader
 	plan   reusePlan
+	// verifyFiles hashes the disk's files, and has their corrupt blocks written again.
+	verifyFiles func(context.Context) error
 }
 
 func (l writeBackLoop) run(ctx context.Context) {
+	var written *fileMetadata
 	for ctx.Err() == nil {
+		written = l.checkWrittenFiles(ctx, written)
 		runs, delay := l.table.selectWriteBack()
 		switch {
 		case delay > 0:
 			_ = backoff.Sleep(ctx, delay)
 		case len(runs) > 0:
 			l.writeRuns(ctx, runs)
+			written = nil
 		case l.releaseMemory(ctx):
 			if l.table.wasPinned() && l.memory.diskMetadata.Load() != nil {
 				l.memory.replaceLargeFiles(l.files)
@@ -45,9 +52,29 @@ func (l writeBackLoop) run(ctx context.Context) {
 			select {
 			case <-ctx.Done():
 			case <-l.table.memory.workReady:
+			case <-time.After(fileCheckInterval):
 			}
 		}
 	}
+}
+
+// checkWrittenFiles returns the metadata of the disk's files, or nil while they lack blocks. It verifies them if they differ from
+// previous, which may be nil. No load reads them while the memory copy exists, and they replace it under a running engine.
+func (l writeBackLoop) checkWrittenFiles(ctx context.Context, previous *fileMetadata) *fileMetadata {
+	if !l.table.hasWrittenAllBlocks() {
+		return nil
+	}
+	if previous != nil && previous.checkFiles() == nil {
+		return previous
+	}
+	current, err := readFileMetadata(l.files)
+	if previous != nil || err != nil {
+		_ = l.layout.repair(ctx) // A failure is in Status.Err.
+	}
+	if previous != nil {
+		_ = l.verifyFiles(ctx) // It fails only when the version is closed.
+	}
+	return current
 }
 
 // selectWriteBack returns the blocks for each writer, or the time until a failed disk is tried again.
@@ -98,18 +125,16 @@ func (l writeBackLoop) writeRuns(ctx context.Context, runs [][]int) {
 // writeBack hashes the block again, so that a page that has become corrupt never counts as durable.
 func (l writeBackLoop) writeBack(index int, buffer []byte) error {
 	// A write to a file that another version shares would restart that version's engine.
-	if !l.plan.isShared(index) || !l.files.hasCorrectBlock(index, buffer) {
-		if err := l.reader.readVerifiedBlock(index, buffer); needsFetch(err) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := l.writeToDisk(index, buffer); err != nil {
-			return err
-		}
+	if l.plan.isShared(index) && l.files.hasCorrectBlock(index, buffer) {
+		l.table.markWritten(index)
+		return nil
 	}
-	l.table.markWritten(index)
-	return nil
+	if err := l.reader.readVerifiedBlock(index, buffer); needsFetch(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return l.writeToDisk(index, buffer, func() { l.table.markWritten(index) })
 }
 
 // releaseMemory makes the version use only the disk, if the table permits that.

@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"math"
 
 	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
@@ -17,6 +19,8 @@ type blockWriter struct {
 	layout   *fileLayout
 	// memory is nil if the version never had a memory copy.
 	memory *memoryCopy
+	// activeWrites has a capacity of math.MaxInt64, of which each write to a file holds 1.
+	activeWrites *semaphore.Weighted
 }
 
 // WriteBlock verifies data and stores it. The error matches ErrCorrupt if data
@@ -39,11 +43,7 @@ func (w *blockWriter) WriteHashedBlock(index int, block manifest.HashedBlock) er
 	if w.writeToMemory(index, block.Bytes()) {
 		return nil
 	}
-	if err := w.writeToDisk(index, block.Bytes()); err != nil {
-		return err
-	}
-	w.table.markVerified(index, false)
-	return nil
+	return w.writeToDisk(index, block.Bytes(), func() { w.table.markVerified(index, false) })
 }
 
 // writeToMemory reports whether the memory copy has accepted verified data. A failure abandons the copy.
@@ -58,16 +58,31 @@ func (w *blockWriter) writeToMemory(index int, data []byte) (isStored bool) {
 	return w.table.markInMemory(index)
 }
 
-func (w *blockWriter) writeToDisk(index int, data []byte) error {
-	if w.table.isLayoutSuspect() {
-		if err := w.layout.repair(context.Background()); err != nil {
-			return err
-		}
+// writeToDisk calls markDirty after a successful write.
+func (w *blockWriter) writeToDisk(index int, data []byte, markDirty func()) error {
+	if err := w.repairSuspectLayout(); err != nil {
+		return err
 	}
+	_ = w.activeWrites.Acquire(context.Background(), 1) // Only a context's end is an error.
+	defer w.activeWrites.Release(1)
 	if err := w.files.writeExtent(w.manifest.LocateBlock(index), data); err != nil {
 		return w.faults.recordWriteError(err)
 	}
+	markDirty()
 	return nil
+}
+
+// waitForActiveWrites returns once every write that has begun has failed, or has marked its block as dirty.
+func (w *blockWriter) waitForActiveWrites() {
+	_ = w.activeWrites.Acquire(context.Background(), math.MaxInt64)
+	w.activeWrites.Release(math.MaxInt64)
+}
+
+func (w *blockWriter) repairSuspectLayout() error {
+	if !w.table.isLayoutSuspect() {
+		return nil
+	}
+	return w.layout.repair(context.Background())
 }
 
 // rewriteIntactBlocks stores again each missing one of blocks whose bytes are still readable and correct.
