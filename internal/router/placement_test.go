@@ -3,6 +3,7 @@ package router_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -30,11 +32,13 @@ var (
 type trackedFleet struct {
 	*testFleet
 	trackers map[*routertest.Worker]*promptload.Tracker
+	// headers are those of the next requests.
+	headers []string
 }
 
 func runWithTrackedFleet(t *testing.T, test func(*testing.T, *trackedFleet)) {
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-		test(t, &trackedFleet{fleet, map[*routertest.Worker]*promptload.Tracker{}})
+		test(t, &trackedFleet{testFleet: fleet, trackers: map[*routertest.Worker]*promptload.Tracker{}})
 	})
 }
 
@@ -55,7 +59,7 @@ type trackedStream struct {
 // startPrompt returns once every router knows of the request. members precede the messages.
 func (f *trackedFleet) startPrompt(ingress *testRouter, members string, texts ...string) trackedStream {
 	messages := `{"role":"user","content":"` + strings.Join(texts, `"},{"role":"user","content":"`) + `"}`
-	response := ingress.startChat(`{"stream":true,` + members + `"messages":[` + messages + `]}`)
+	response := ingress.startChat(`{"stream":true,`+members+`"messages":[`+messages+`]}`, f.headers...)
 	stream := f.receiveStream()
 	tracker := f.trackers[stream.Worker]
 	tracked := tracker.StartRequest(stream.GetSession(), firstDigest, stream.Request)
@@ -230,4 +234,26 @@ func TestSiteThatLongPromptsSaturateSpillsAndRefusesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKVMemoryOfLowPriorityIsFreeForOtherRequests(t *testing.T) {
+	const kvSize = 400_000
+	runWithTrackedFleet(t, func(t *testing.T, fleet *trackedFleet) {
+		capacity, keys := engine.Capacity{KVTokenCount: kvSize / openaiwire.BytesPerToken}, fleet.addPriorityKeys()
+		fleet.addTrackedWorkers("east", 1, 256, capacity)
+		east := fleet.addRouter("east")
+		fleet.headers = []string{"Authorization", keys["low"]}
+		low := fleet.startPrompt(east, "", newText(0, kvSize*8/10))
+		low.endPrefill()
+		excessBody := `{"stream":true,"messages":[{"role":"user","content":"` + newText(1, kvSize*8/100) + `"}]}`
+		require.Equal(t, http.StatusServiceUnavailable, receiveValue(t, east.startChat(excessBody, fleet.headers...)).StatusCode, "low priority leaves a headroom")
+		require.Less(t, east.readMetric("occupied_slots"), 2)
+
+		fleet.addTrackedWorkers("west", 1, 256, capacity)
+		fleet.addRouter("west")
+		east.waitForMetric("spill_targets", 1)
+		fleet.headers = []string{"Authorization", keys["normal"]}
+		require.EqualValues(t, "east", fleet.runPrompt(east, "", newText(2, kvSize/2)).Member.Site)
+		low.finish()
+	})
 }

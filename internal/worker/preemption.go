@@ -49,8 +49,19 @@ func (t *streamTable) addPreemptibleLocked(started *stream, request *workerv1.Re
 // preemptIfFullLocked requires hasSlotLocked.
 func (t *streamTable) preemptIfFullLocked() {
 	if t.countOccupiedLocked() >= t.slotCount {
-		preempted := cmp.Or(t.preemptible.Back(), t.heldPreemptible.Back()).Value.(*stream)
-		t.releaseLocked(preempted, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_PREEMPTED, "a request of higher priority needs the slot"))
-		preempted.Flush()
+		t.preemptLocked(cmp.Or(t.preemptible.Back(), t.heldPreemptible.Back()), "a request of higher priority needs the slot")
 	}
+}
+
+// preemptForKVMemoryLocked makes room for started, which would otherwise wait in its engine until streams of low priority have ended.
+func (t *streamTable) preemptForKVMemoryLocked(started *stream) {
+	for started.preemptibleElement == nil && t.preemptible.Len() > 0 && t.prompts.LacksKVMemory(started.prompt) {
+		t.preemptLocked(t.preemptible.Back(), "a request of higher priority needs the KV memory")
+	}
+}
+
+func (t *streamTable) preemptLocked(element *list.Element, reason string) {
+	preempted := element.Value.(*stream)
+	t.releaseLocked(preempted, streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_PREEMPTED, reason))
+	preempted.Flush()
 }

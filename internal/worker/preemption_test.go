@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 func newEndlessRequest(version *controlv1.Version, priority core.Priority, paddingSize int) *workerv1.Request {
@@ -51,6 +54,35 @@ func TestFullWorkerPreemptsAResumedStreamLast(t *testing.T) {
 		f.startEndlessStream(v1)
 		f.waitUntil(uninterrupted.hasEnded)
 		f.waitForTokens(resumed, 1)
+	})
+}
+
+func TestWorkerPreemptsOnlyAsMuchKVMemoryAsARequestNeeds(t *testing.T) {
+	const kvSize = 100_000
+	configure := func(config *Config) {
+		config.Engine.Fake.Timing, config.Engine.Fake.Batched.KVTokenCount = fake.TimingBatched, kvSize/openaiwire.BytesPerToken
+	}
+	runWithFixture(t, configure, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		startPrompt := func(priority core.Priority, promptSize uint32) *testStream {
+			request := newEndlessRequest(v1, priority, 0)
+			request.PromptSize = promptSize
+			started := f.sendRequest(t, request)
+			f.waitForTokens(started, 2)
+			return started
+		}
+		var lowStreams []*testStream
+		for range 5 {
+			lowStreams = append(lowStreams, startPrompt(core.PriorityLow, kvSize/5))
+		}
+		f.client.Cancel(startPrompt(core.PriorityNormal, kvSize+1).streamID)
+		require.False(t, slices.ContainsFunc(lowStreams, (*testStream).hasEnded), "neither low priority nor a prompt that fits no engine preempts")
+		startPrompt(core.PriorityNormal, kvSize/5)
+		require.False(t, slices.ContainsFunc(lowStreams[:3], (*testStream).hasEnded))
+		for _, preempted := range lowStreams[3:] {
+			require.True(t, preempted.hasEnded())
+			require.Equal(t, workerv1.ErrorCode_ERROR_CODE_PREEMPTED, preempted.getErrorCode())
+		}
 	})
 }
 

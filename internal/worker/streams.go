@@ -192,6 +192,7 @@ func (t *streamTable) openStreamLocked(admitted *admission, instance *loadedInst
 	if started.isStreamed {
 		t.streamedCount++
 	}
+	t.preemptForKVMemoryLocked(started)
 	t.publishLoadLocked()
 	if request.IsMigration {
 		started.Flush() // Its router may be waiting for the credit.

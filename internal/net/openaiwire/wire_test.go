@@ -97,6 +97,7 @@ func FuzzParseRequest(f *testing.F) {
 	for body := range invalidChats {
 		f.Add([]byte(body[:min(len(body), 200)]))
 	}
+	f.Add([]byte(` { "tools" : [ ] , "cache_salt" : null , "instructions" : "a;base64," , "input" : [ ] , "prompt" : "a" , ` + validMessages + ` } `))
 	f.Add([]byte(`{"prompt":["a"],"max_tokens":3,` + validMessages + `}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, endpoint := range ListEndpoints() {
@@ -107,6 +108,7 @@ func FuzzParseRequest(f *testing.F) {
 			}
 			require.True(t, json.Valid(body) && utf8.Valid(body))
 			require.True(t, request.MaxTokens >= 0 && request.MaxTokens <= testTokenLimit)
+			require.LessOrEqual(t, request.SummarizePrompt(body, 1).Size, len(body))
 		}
 	})
 }

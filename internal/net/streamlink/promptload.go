@@ -12,6 +12,8 @@ const (
 	// MaxBlockCount bounds a worker's table of cached blocks, and so each router's copy.
 	MaxBlockCount = 16384
 	blockKeySize  = 8
+	// usableKVShare of the KV memory is for starting streams. The rest is for their output.
+	usableKVShare = 0.9
 	// A Client reuses the buffer of up to retainedChangeCount changes.
 	retainedChangeCount = 256
 )
@@ -25,10 +27,15 @@ type PromptLoad struct {
 	ContextSize int
 	// KVUsedSize is ContextSize with each shared block counted once. KVSize is its limit, or 0 if that is unknown.
 	KVUsedSize, KVSize int
+	// PreemptibleKVSize is the part of KVUsedSize that the streams of low priority have added.
+	PreemptibleKVSize int
 }
 
-func (l *PromptLoad) listFields() [5]*int {
-	return [...]*int{&l.BacklogSize, &l.BacklogCount, &l.ContextSize, &l.KVUsedSize, &l.KVSize}
+// GetUsableKVSize returns the KVUsedSize at which the worker is full, or 0 if that is unknown.
+func (l *PromptLoad) GetUsableKVSize() int { return int(usableKVShare * float64(l.KVSize)) }
+
+func (l *PromptLoad) listFields() [6]*int {
+	return [...]*int{&l.BacklogSize, &l.BacklogCount, &l.ContextSize, &l.KVUsedSize, &l.KVSize, &l.PreemptibleKVSize}
 }
 
 // BlockChange replaces one entry of a worker's table of cached blocks. No two entries have the same Key, except 0, which is no block.

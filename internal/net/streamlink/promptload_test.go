@@ -9,7 +9,7 @@ import (
 )
 
 func TestPromptLoadCannotGrowATableBeyondItsLimit(t *testing.T) {
-	load, key := make([]byte, 5), make([]byte, blockKeySize)
+	load, key := make([]byte, len(new(PromptLoad).listFields())), make([]byte, blockKeySize)
 	receivePayload := func(parts ...[]byte) error {
 		return new(Client).receivePromptLoad(event{payload: slices.Concat(parts...)}, nil)
 	}

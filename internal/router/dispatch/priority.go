@@ -58,7 +58,8 @@ func (p *workerPool) chooseIdleWorker(request *slotRequest, isEligible func(*wor
 	}
 	estimate := p.prefill.GetEstimate()
 	return p.chooseInView(request, viewIdle, func(candidate *worker) bool {
-		return isEligible(candidate) && candidate.getBacklog(estimate) <= maxLowPriorityBacklog && candidate.countKVSlots(viewIdle) < candidate.getSlotCount()
+		load := candidate.promptLoad.getLoad()
+		return isEligible(candidate) && candidate.getBacklog(estimate) <= maxLowPriorityBacklog && load.getKVExcess(viewIdle, request.promptSize) == 0
 	})
 }
 

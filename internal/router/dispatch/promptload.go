@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// A worker with saturatedBacklog counts as full, as does one that uses usableKVShare of its KV memory. The rest is for the output of its streams.
+	// A worker with saturatedBacklog counts as full.
 	saturatedBacklog = time.Second
-	usableKVShare    = 0.9
 	// maxPrefillPause is the longest time for which a prefill backlog keeps new requests from a worker.
 	// The backlog of an engine that hangs never falls, and a bake must see that.
 	maxPrefillPause = 2 * time.Second
@@ -25,6 +24,26 @@ type promptLoad struct {
 	streamlink.PromptLoad
 	// backlogGrewAt is the arrival of the latest report in which BacklogCount rose.
 	backlogGrewAt time.Time
+}
+
+// getOccupiedKVSize returns the part of the usable KV memory that view does not have.
+func (l *promptLoad) getOccupiedKVSize(view slotView) int {
+	if view == viewPreemptible {
+		return max(l.KVUsedSize-l.PreemptibleKVSize, 0)
+	}
+	return l.KVUsedSize
+}
+
+// getKVExcess returns the part of promptSize for which view lacks KV memory. An idle engine is the best for a prompt that fits none.
+func (l *promptLoad) getKVExcess(view slotView, promptSize int) int {
+	if l.KVSize == 0 {
+		return 0
+	}
+	occupiedSize, usableSize := l.getOccupiedKVSize(view), l.GetUsableKVSize()
+	if view == viewIdle {
+		usableSize -= usableSize / headroomDivisor
+	}
+	return min(max(occupiedSize+promptSize-usableSize, 0), occupiedSize)
 }
 
 // lockedPromptLoad is safe for concurrent use.
@@ -95,7 +114,7 @@ func (w *worker) countKVSlots(view slotView) int {
 	if load.KVSize == 0 {
 		return w.getOccupiedSlotCount(view)
 	}
-	return max(w.getOccupiedSlotCount(view), w.convertToSlots(w.getViewShare(view)*float64(load.KVUsedSize)/(usableKVShare*float64(load.KVSize))))
+	return max(w.getOccupiedSlotCount(view), w.convertToSlots(float64(load.getOccupiedKVSize(view))/float64(max(load.GetUsableKVSize(), 1))))
 }
 
 // countOccupiedSlots is countKVSlots, or the worker's share of saturatedBacklog if that is more.
@@ -113,14 +132,10 @@ func (w *worker) describeCandidate(request *slotRequest, matches prefixindex.Mat
 	candidate := balance.Worker{
 		NameHash: w.nameHash, Load: w.getOccupiedSlotCount(view), SlotCount: w.getSlotCount(), Weight: w.health.GetWeight(request.now),
 		BacklogSize: load.BacklogSize, Backlog: estimate.GetDelay(load.BacklogSize), ContextSize: load.ContextSize,
-		CachedSize: matches.CountBlocks(w.cachedBlocks) * openaiwire.PromptBlockSize,
+		CachedSize: matches.CountBlocks(w.cachedBlocks) * openaiwire.PromptBlockSize, KVExcess: load.getKVExcess(view, request.promptSize),
 	}
 	if !w.hasCredit(request) {
 		candidate.Load = max(candidate.Load, candidate.SlotCount)
-	}
-	if load.KVSize > 0 {
-		// An idle engine is the best for a prompt that fits none.
-		candidate.KVExcess = min(max(load.KVUsedSize+request.promptSize-int(usableKVShare*float64(load.KVSize)), 0), load.KVUsedSize)
 	}
 	return candidate
 }

@@ -66,8 +66,8 @@ type placement struct {
 	upstream *upstream
 	// isBusy means that a healthy worker has a slot, but too long a backlog.
 	isBusy bool
-	// isSaturated means that upstream is a worker with a slot, to which an idle one of another site is preferable.
-	isSaturated bool
+	// isSaturated means that upstream is a worker with a slot, to which an idle one of another site is preferable. lacksKVMemory is one cause.
+	isSaturated, lacksKVMemory bool
 	// cachedSize is the part of the prompt that the worker has. backlogCount prompts precede it there, and another router last added one at backlogGrewAt.
 	cachedSize, backlogCount int
 	backlogGrewAt            time.Time

@@ -103,14 +103,14 @@ func (p *workerPool) chooseLastResort(request *slotRequest) placement {
 	})
 }
 
-// chooseWorker prefers a free slot to one that it must preempt. During a rollout it ignores low priority,
+// chooseWorker prefers a free slot and free KV memory to those that it must preempt. During a rollout it ignores low priority,
 // which would otherwise keep prefills from idle engines and spread the streams that must be packed.
 func (p *workerPool) chooseWorker(request *slotRequest, isEligible func(*worker) bool) placement {
 	if request.purpose == spill.PurposeLowPriority {
 		return p.chooseIdleWorker(request, isEligible)
 	}
 	if !p.areDrainsAssigned {
-		if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil {
+		if chosen := p.chooseInView(request, viewFree, isEligible); chosen.upstream != nil && !chosen.lacksKVMemory {
 			return chosen
 		}
 	}
@@ -147,7 +147,8 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 	}
 	p.unmovable.recordRequest(request)
 	chosen, load := p.newPlacement(index), &p.candidateLoads[index]
-	chosen.isSaturated = estimate.GetDelay(load.GetUnjustifiedBacklog()) > saturatedBacklog || load.LacksKVMemory()
+	chosen.lacksKVMemory = load.LacksKVMemory()
+	chosen.isSaturated = estimate.GetDelay(load.GetUnjustifiedBacklog()) > saturatedBacklog || chosen.lacksKVMemory
 	chosen.onlyIfResumable = request.mayBeUnmovable && index >= pools.UnmovableEnd
 	return chosen
 }

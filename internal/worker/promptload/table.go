@@ -106,10 +106,10 @@ func (t *blockTable) evictBlocks(blockLimit int) {
 	}
 }
 
-// removeVersion requires that no block of digest has a reference.
+// removeVersion keeps a block that has a reference, which only a prompt of another version with a colliding key can hold.
 func (t *blockTable) removeVersion(digest core.Digest) {
 	for _, listed := range t.blocks {
-		if *listed.digest == digest {
+		if *listed.digest == digest && listed.referenceCount == 0 {
 			t.unlinkBlock(listed)
 			t.removeBlock(listed)
 		}

@@ -44,8 +44,8 @@ type backlog struct{ size, streamedCount int }
 
 // Tracker is safe for concurrent use.
 type Tracker struct {
-	// outputTokenCount is the output of the open streams.
-	outputTokenCount atomic.Int64
+	// outputTokenCount is the output of the open streams, and preemptibleTokenCount that of low priority.
+	outputTokenCount, preemptibleTokenCount atomic.Int64
 
 	mutex      sync.Mutex
 	table      *blockTable
@@ -57,6 +57,8 @@ type Tracker struct {
 	backlog backlog
 	// promptSize is the open prompts, and privateSize their part that is in no block of table.
 	promptSize, privateSize int
+	// preemptibleSize is the sum of Request.preemptibleSize.
+	preemptibleSize int
 	// The quotient of these decayed sums is the size of a token.
 	sampledSize, sampledTokenCount float64
 }
@@ -71,6 +73,9 @@ type Request struct {
 	blocks []*block
 	// promptSize includes resumedSize, which is the output of earlier attempts.
 	promptSize, resumedSize, cachedCount int
+	// preemptibleSize is the KV memory that the prompt has added, or 0 unless isPreemptible.
+	preemptibleSize int
+	isPreemptible   bool
 	// backlog is the request's part of Tracker.backlog, and of ownBacklog unless that is nil.
 	backlog    backlog
 	ownBacklog *backlog
@@ -133,12 +138,18 @@ func (t *Tracker) updateCapacityLocked() {
 func (t *Tracker) StartRequest(router Router, digest core.Digest, request *workerv1.Request) *Request {
 	started := &Request{router: router, digest: digest, resumedSize: int(request.GetResumeTokenCount()) * openaiwire.BytesPerToken}
 	started.promptSize = openaiwire.GetPromptSize(request) + started.resumedSize
+	started.isPreemptible = core.Priority(request.GetPriority()) == core.PriorityLow
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	earlierSize := t.getPromptKVSizeLocked()
 	if blockHashes := request.GetBlockHashes(); t.capacities[digest].CacheTokenCount > 0 {
 		started.blocks, started.cachedCount = t.table.acquireBlocks(&digest, blockHashes[:min(len(blockHashes), started.promptSize/openaiwire.PromptBlockSize)])
 	}
 	t.promptSize, t.privateSize = t.promptSize+started.promptSize, t.privateSize+started.getPrivateSize()
+	if started.isPreemptible {
+		started.preemptibleSize = t.getPromptKVSizeLocked() - earlierSize
+		t.preemptibleSize += started.preemptibleSize
+	}
 	switch uncachedSize := started.promptSize - started.cachedCount*openaiwire.PromptBlockSize; {
 	case request.GetIsStreamed():
 		started.backlog, started.ownBacklog = backlog{uncachedSize, 1}, t.routers[router]
@@ -154,6 +165,25 @@ func (t *Tracker) StartRequest(router Router, digest core.Digest, request *worke
 	}
 	t.publishLocked(router, changedSize)
 	return started
+}
+
+// LacksKVMemory reports whether the open streams exceed the usable KV memory. It is false if open would not fit an idle engine either.
+func (t *Tracker) LacksKVMemory(open *Request) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	load := t.getLoadLocked(backlog{})
+	return load.KVSize > 0 && open.promptSize <= load.KVSize && load.KVUsedSize > load.GetUsableKVSize()
+}
+
+func (t *Tracker) getPromptKVSizeLocked() int {
+	return t.table.countReferenced()*openaiwire.PromptBlockSize + t.privateSize
+}
+
+func (t *Tracker) addOutputTokens(open *Request, tokenCount int64) {
+	t.outputTokenCount.Add(tokenCount)
+	if open.isPreemptible {
+		t.preemptibleTokenCount.Add(tokenCount)
+	}
 }
 
 func (r *Request) getPrivateSize() int {
@@ -172,7 +202,7 @@ func (t *Tracker) addBacklogLocked(open *Request, sign int) {
 func (t *Tracker) RecordTokens(open *Request, tokenCount int) {
 	total := open.outputTokenCount.Add(int64(tokenCount))
 	if total > 0 {
-		t.outputTokenCount.Add(int64(tokenCount))
+		t.addOutputTokens(open, int64(tokenCount))
 	}
 	if total == int64(tokenCount) {
 		t.endPrefill(open)
@@ -192,7 +222,7 @@ func (t *Tracker) endPrefill(open *Request) {
 // EndRequest removes ended. end is nil for a cancellation.
 func (t *Tracker) EndRequest(ended *Request, end *workerv1.End) {
 	const endedTokenCount = -1 << 62
-	t.outputTokenCount.Add(-ended.outputTokenCount.Swap(endedTokenCount))
+	t.addOutputTokens(ended, -ended.outputTokenCount.Swap(endedTokenCount))
 	if ended.timer != nil {
 		ended.timer.Stop()
 	}
@@ -207,6 +237,7 @@ func (t *Tracker) EndRequest(ended *Request, end *workerv1.End) {
 		t.sampledTokenCount = t.sampledTokenCount*sampleDecay + float64(tokenCount)
 	}
 	t.promptSize, t.privateSize = t.promptSize-ended.promptSize, t.privateSize-ended.getPrivateSize()
+	t.preemptibleSize -= ended.preemptibleSize
 	t.table.releaseBlocks(ended.blocks, computedCount)
 	t.addBacklogLocked(ended, -1)
 	ended.backlog, ended.blocks = backlog{}, nil
@@ -221,7 +252,8 @@ func (t *Tracker) getLoadLocked(own backlog) streamlink.PromptLoad {
 	outputSize := t.convertToSizeLocked(int(t.outputTokenCount.Load()))
 	return streamlink.PromptLoad{
 		BacklogSize: t.backlog.size - own.size, BacklogCount: t.backlog.streamedCount - own.streamedCount, ContextSize: t.promptSize + outputSize,
-		KVUsedSize: t.table.countReferenced()*openaiwire.PromptBlockSize + t.privateSize + outputSize, KVSize: t.convertToSizeLocked(t.capacity.KVTokenCount),
+		KVUsedSize: t.getPromptKVSizeLocked() + outputSize, KVSize: t.convertToSizeLocked(t.capacity.KVTokenCount),
+		PreemptibleKVSize: t.preemptibleSize + t.convertToSizeLocked(int(t.preemptibleTokenCount.Load())),
 	}
 }
 

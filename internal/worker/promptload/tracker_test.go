@@ -194,3 +194,16 @@ func TestTableIsBoundedAndEqualAtEveryRouter(t *testing.T) {
 	require.Empty(t, early.keys)
 	require.Zero(t, early.load)
 }
+
+func TestVersionIsRemovedWhileAnotherHoldsACollidingBlock(t *testing.T) {
+	tracker, router := newTestTracker(100)
+	tracker.AddVersion(digest2, engine.Capacity{CacheTokenCount: 100 * blockTokenCount})
+	request := newRequest(1, 1)
+	runRequest(tracker, digest1, request)
+	request.BlockHashes[0] ^= uint64(digest1[0] ^ digest2[0])
+	open := tracker.StartRequest(router, digest2, request)
+	require.Len(t, router.keys, 1)
+	tracker.RemoveVersion(digest1)
+	tracker.EndRequest(open, &workerv1.End{})
+	require.Zero(t, router.load.KVUsedSize)
+}
