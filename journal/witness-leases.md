@@ -136,7 +136,7 @@ That suspension needs no `--withdraw-sites`. The site has no report in the log, 
    has ended at once, which is today's protocol. `EXTENSION_WHILE_SET_ENDS`
 3. The upgrade is the first change, from the empty set. It needs a new cluster version, so every leader seals. Routers of cluster version 5 keep their grants,
    never ask, and are not named as witnesses.
-4. Without a quorum, `site remove` is the operator's statement that a site is stopped, and stays so until the command ends. Its witness then counts as sealed,
+4. Without a quorum, `site remove` or `node remove --stopped` is the operator's statement that a site or a router is stopped, and stays so until the command ends. Its witness then counts as sealed,
    with a promise of upper(E) from the statement. A drain states nothing. `DRAINED_WITNESS_COUNTS_AS_SEALED`, `STOPPED_WITNESS_HAS_NO_PROMISE`
 
 A false statement breaks promise 2. The leader therefore logs it only if the responsive witnesses are no quorum without that site, and refuses it while a router of the site
@@ -191,6 +191,7 @@ A dead router then delays a cutover by S and two round trips after its death (ca
 | A process that no set names drops the promise of its start | Otherwise every cutover in a new fleet's first 11 s waits, and so does the recovery of a fleet without witnesses. | Naming witnesses only after 11 s |
 | A recovery seals all routers, and clears the set | It waits for every router anyway. A recovered set of mostly lost sites would need `site remove` before the next rollback. | The seal by a quorum, which only adds the snapshot |
 | `node remove` refuses a witness that the quorum needs | Its certificate is revoked, so that set could never be sealed or replaced. | Counting it as a statement, which fails as a drain does |
+| `node remove --stopped` is the statement for one witness | In a fleet of three sites, two dead routers stalled every rollback, although each site had another. If they had joined and lost their keys, only the removal of a whole healthy site ended that. | Letting the site's other router answer, which is `TWO_PROCESSES_FOR_ONE_WITNESS` |
 | `site remove` of a stopped site succeeds without a quorum | With 7 of 12 sites lost, the first removal cannot give one, and a stopped site has no lease to end. | Failing until the last removal |
 | A restriction without a quorum fails after 3.5 s, and says that it is committed | A client otherwise retries for 30 s, and then blames the control group. | Refusing before the commit, which keeps a revocation from the sites that can have it |
 | Requests queue until the fence if the control group dies in an early activation | A cancellation may have committed. None fails: 40 seeds crash all five nodes within 0.7 s of the commit. | Resuming the old epoch |

@@ -24,6 +24,7 @@ import (
 
 const (
 	acceptOutageFlag       = "accept-outage"
+	stoppedFlag            = "stopped"
 	revocationPollInterval = 50 * time.Millisecond
 )
 
@@ -113,12 +114,15 @@ func printNodesResult(command *cobra.Command, names []string, state, field strin
 }
 
 func newNodeRemoveCommand() *cobra.Command {
-	return addAcceptOutageFlag(newNodesCommand("remove", "Unregister nodes, all or none, and revoke their certificates. A worker's slots then leave the commit gate", removeNodes))
+	command := newNodesCommand("remove", "Unregister nodes, all or none, and revoke their certificates. A worker's slots then leave the commit gate", removeNodes)
+	command.Flags().Bool(stoppedFlag, false, "state that the routers are stopped and stay stopped, if the other witnesses are no majority; a false statement can give clients an older epoch")
+	return addAcceptOutageFlag(command)
 }
 
 func removeNodes(command *cobra.Command, control *client.Client, names []string) error {
+	areStopped, _ := command.Flags().GetBool(stoppedFlag)
 	err := removeMembers(command, control, names, func(member core.Member) string { return string(member.Name) }, func(pending []string) *controlv1.Command {
-		return &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: &controlv1.RemoveNodes{Names: pending}}}
+		return &controlv1.Command{Operation: &controlv1.Command_RemoveNodes{RemoveNodes: &controlv1.RemoveNodes{Names: pending, AreStopped: areStopped}}}
 	})
 	if err != nil {
 		return err

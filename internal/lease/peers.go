@@ -26,8 +26,8 @@ type peerState struct {
 	// controlHeardAt is when the latest renewal was sent that the control group confirmed, or else the start.
 	controlHeardAt clock.Reading
 
-	// heardSites has the end of each site's entry in SealReport.HeardSites.
-	heardSites map[string]clock.Instant
+	// heardUntil is when each peer leaves SealReport.HeardSites and HeardWitnesses.
+	heardUntil map[heardPeer]clock.Instant
 
 	sequence uint64
 	// rounds and polls are keyed by sequence. Every round is for roundBarrier.
@@ -42,10 +42,15 @@ type peerState struct {
 	searchCount                                int
 }
 
+type heardPeer struct {
+	name core.NodeName
+	site core.SiteName
+}
+
 // StartWitness must precede the first request. A holder without this call only uses grants.
 func (h *Holder) StartWitness(now clock.Reading) {
 	h.peers = peerState{
-		witness: witness.New(now, h.name), heardSites: map[string]clock.Instant{}, controlHeardAt: now,
+		witness: witness.New(now, h.name), heardUntil: map[heardPeer]clock.Instant{}, controlHeardAt: now,
 		rounds: map[uint64]*witness.Round{}, polls: map[uint64]*witness.Poll{},
 		nextSearch: clock.Deadline{Start: now, Duration: maxControlSilence},
 	}
@@ -71,8 +76,16 @@ func (h *Holder) newSealReport(now clock.Reading) *controlv1.SealReport {
 	}
 	h.updateWitness(now)
 	report := h.peers.witness.NewSealReport(now)
-	maps.DeleteFunc(h.peers.heardSites, func(_ string, expiry clock.Instant) bool { return expiry <= now.Boot })
-	report.HeardSites = slices.Sorted(maps.Keys(h.peers.heardSites))
+	maps.DeleteFunc(h.peers.heardUntil, func(_ heardPeer, expiry clock.Instant) bool { return expiry <= now.Boot })
+	for peer := range h.peers.heardUntil {
+		report.HeardSites = append(report.HeardSites, string(peer.site))
+		if witness.IsNamed(h.desired.GetFencing(), peer.name) {
+			report.HeardWitnesses = append(report.HeardWitnesses, string(peer.name))
+		}
+	}
+	slices.Sort(report.GetHeardSites())
+	slices.Sort(report.GetHeardWitnesses())
+	report.HeardSites = slices.Compact(report.GetHeardSites())
 	return report
 }
 

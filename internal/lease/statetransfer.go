@@ -13,7 +13,7 @@ const searchWidth = 4
 
 // observePeer records that peer runs, and makes it the source of the next fetch if its state is newer.
 func (h *Holder) observePeer(now clock.Reading, peer core.Member, stateIndex uint64) {
-	h.peers.heardSites[string(peer.Site)] = now.Boot.Add(witness.MaxExtension)
+	h.peers.heardUntil[heardPeer{peer.Name, peer.Site}] = now.Boot.Add(witness.MaxExtension)
 	if stateIndex > h.stateIndex {
 		h.peers.stateSource, h.peers.sourceIndex = peer, stateIndex
 	}

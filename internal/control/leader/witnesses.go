@@ -19,7 +19,8 @@ import (
 // minWitnessCount is the size of the smallest set that tolerates the loss of a site.
 const minWitnessCount = 3
 
-const quorumRemedy = "start them or repair their network; for a site that is stopped and will not return, run `gulmora site drain SITE` and `gulmora site remove SITE`"
+const quorumRemedy = "start them or repair their network; for a router that is stopped and will not return, run `gulmora node remove --stopped NAME`, " +
+	"and for such a site `gulmora site drain SITE` and `gulmora site remove SITE`"
 
 // advanceFencing keeps the seals, the witness set and the suspended sites up to date.
 func (s step) advanceFencing(isScanDue bool) {

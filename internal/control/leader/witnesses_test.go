@@ -199,6 +199,35 @@ func TestStoppedSiteCountsTowardSealAfterLongestExtension(t *testing.T) {
 	require.Equal(t, []string{"s0-router", "s1-router", "s2-router"}, f.getStatus().GetWitnesses().GetWitnesses())
 }
 
+func TestStoppedRouterCountsTowardSealAfterLongestExtension(t *testing.T) {
+	f := newWitnessedFleet(t)
+	f.sites[2].isPartitioned, f.sites[3].isPartitioned = true, true
+	f.runFor(15 * time.Second)
+	f.execute(`start_rollout {version: "v2"}`)
+	require.ErrorContains(t, f.awaitCommand(`remove_nodes {names: ["s3-router"]}`), "`gulmora node remove --stopped NAME`")
+	require.ErrorContains(t, f.awaitCommand(`remove_nodes {names: ["s1-router"] are_stopped: true}`), "--stopped does not hold for s1-router")
+
+	// A vote for s3-router shows that it runs.
+	const removal = `remove_nodes {names: ["s3-router"] are_stopped: true}`
+	f.requestVotes(f.sites[0])
+	f.runFor(2 * time.Second)
+	require.ErrorContains(t, f.awaitCommand(removal), "--stopped does not hold for s3-router")
+	f.runFor(witness.MaxExtension)
+	require.NoError(t, f.awaitCommand(removal))
+	require.InDelta(t, witness.MaxExtension.Seconds(), f.runUntilState("active").Seconds(), 1)
+	f.runFor(time.Second)
+	require.Equal(t, []string{"s0-router", "s1-router", "s2-router"}, f.getStatus().GetWitnesses().GetWitnesses())
+}
+
+func TestNodeRemovalIsStatementOnlyIfQuorumNeedsIt(t *testing.T) {
+	f := newWitnessedFleet(t)
+	f.sites[3].isPartitioned = true
+	f.startCommand(`remove_nodes {names: ["s3-router"] are_stopped: true}`)
+	require.Nil(t, controlapi.FindMember(f.GetState().GetDesiredState().GetRegistry(), "s3-router"))
+	changes := f.GetState().ListChanges()
+	require.NotContains(t, changes[len(changes)-1].GetArguments(), "are_stopped")
+}
+
 func TestRecoveryOutlastsPromises(t *testing.T) {
 	f := newWitnessedFleet(t)
 	f.sites[3].isPartitioned = true

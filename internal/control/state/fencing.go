@@ -194,7 +194,7 @@ func (s *State) checkRemainingWitnesses(command *controlv1.Command) error {
 	for _, set := range [][]*controlv1.WitnessMember{s.GetFencing().GetWitnesses(), s.GetFencing().GetPreviousWitnesses()} {
 		remaining := slices.DeleteFunc(slices.Clone(set), func(member *controlv1.WitnessMember) bool {
 			if IsWitnessRemovedBy(member, command) {
-				return !member.GetIsStopped() && !command.GetRemoveSite().GetIsStopped()
+				return !member.GetIsStopped() && !command.GetRemoveSite().GetIsStopped() && (member.GetIsRemoved() || !command.GetRemoveNodes().GetAreStopped())
 			}
 			return !member.GetIsStopped() && member.GetIsRemoved()
 		})
@@ -205,11 +205,11 @@ func (s *State) checkRemainingWitnesses(command *controlv1.Command) error {
 	return nil
 }
 
-// markWitnessesStopped records an operator's statement about a site that has just been removed.
-func (t transition) markWitnessesStopped(site string) {
+// markWitnessesStopped records an operator's statement about the matching routers, which have just been removed.
+func (t transition) markWitnessesStopped(matches func(*controlv1.WitnessMember) bool) {
 	if t.HasWitnesses() {
 		t.editWitnesses(func(member *controlv1.WitnessMember) {
-			member.IsStopped = member.GetIsStopped() || member.GetSite() == site && !t.isRegistered(member.GetName())
+			member.IsStopped = member.GetIsStopped() || matches(member) && !t.isRegistered(member.GetName())
 		})
 	}
 }

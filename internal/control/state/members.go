@@ -222,7 +222,7 @@ func (t transition) removeSite(removal *controlv1.RemoveSite) error {
 	}
 	t.forgetDepartedWorkers()
 	if removal.GetIsStopped() {
-		t.markWitnessesStopped(name)
+		t.markWitnessesStopped(func(member *controlv1.WitnessMember) bool { return member.GetSite() == name })
 	}
 	mayLackNodes := t.IsRecovering() || t.desired.GetLineage().GetRecoveryIndex() != 0 || t.wasOverridden()
 	if mayLackNodes && t.GetClusterVersion() >= core.ClusterVersion5 {

@@ -191,6 +191,12 @@ func (t transition) applyNodeRemoval(removal *controlv1.RemoveNodes) error {
 	if err := t.removeNodes(known...); err != nil {
 		return err
 	}
+	if removal.GetAreStopped() {
+		// An entry that is already removed belongs to an earlier router of that name.
+		t.markWitnessesStopped(func(member *controlv1.WitnessMember) bool {
+			return !member.GetIsRemoved() && slices.Contains(known, member.GetName())
+		})
+	}
 	t.deferRevocations(unknown...)
 	for _, name := range unknown {
 		if !slices.Contains(t.snapshot.GetRemovedNodes(), name) {

@@ -1230,8 +1230,10 @@ type RemoveNodes struct {
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// Those of `names` that need not be registered. They too may no longer register themselves. Ignored below cluster version 5.
 	UnregisteredNames []string `protobuf:"bytes,2,rep,name=unregistered_names,json=unregisteredNames,proto3" json:"unregistered_names,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The operator states that the nodes are stopped, which sets WitnessMember.is_stopped. The leader clears it if the other witnesses form a quorum.
+	AreStopped    bool `protobuf:"varint,160,opt,name=are_stopped,json=areStopped,proto3" json:"are_stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveNodes) Reset() {
@@ -1276,6 +1278,13 @@ func (x *RemoveNodes) GetUnregisteredNames() []string {
 		return x.UnregisteredNames
 	}
 	return nil
+}
+
+func (x *RemoveNodes) GetAreStopped() bool {
+	if x != nil {
+		return x.AreStopped
+	}
+	return false
 }
 
 // DrainNodes drains all of the nodes or none.
@@ -1624,10 +1633,12 @@ const file_gulmora_control_v1_command_proto_rawDesc = "" +
 	"\x04join\x18\x02 \x01(\bR\x04join\x126\n" +
 	"\breplaced\x18Z \x01(\v2\x1a.gulmora.control.v1.MemberR\breplaced\x12\x14\n" +
 	"\x05leave\x18[ \x01(\bR\x05leave\x12#\n" +
-	"\rkeeps_machine\x18\\ \x01(\bR\fkeepsMachine\"R\n" +
+	"\rkeeps_machine\x18\\ \x01(\bR\fkeepsMachine\"t\n" +
 	"\vRemoveNodes\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12-\n" +
-	"\x12unregistered_names\x18\x02 \x03(\tR\x11unregisteredNames\"<\n" +
+	"\x12unregistered_names\x18\x02 \x03(\tR\x11unregisteredNames\x12 \n" +
+	"\vare_stopped\x18\xa0\x01 \x01(\bR\n" +
+	"areStopped\"<\n" +
 	"\n" +
 	"DrainNodes\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +

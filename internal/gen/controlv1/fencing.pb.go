@@ -129,7 +129,7 @@ type WitnessMember struct {
 	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// The router has left the registry. It counts in the size of its set, and a later router of its name does not answer for it.
 	IsRemoved bool `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
-	// With is_removed: an operator has stated that its site is stopped. It counts toward a seal, and never toward an extension or a poll.
+	// With is_removed: an operator has stated that it or its site is stopped. It counts toward a seal, and never toward an extension or a poll.
 	IsStopped     bool `protobuf:"varint,4,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -204,9 +204,11 @@ type SealReport struct {
 	// The sites whose routers have recently called this witness or answered its router. Sorted.
 	HeardSites []string `protobuf:"bytes,4,rep,name=heard_sites,json=heardSites,proto3" json:"heard_sites,omitempty"`
 	// From the sample until the end of every promise so far. It tells the leader whether an early activation can succeed.
-	Promise       *durationpb.Duration `protobuf:"bytes,5,opt,name=promise,proto3" json:"promise,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Promise *durationpb.Duration `protobuf:"bytes,5,opt,name=promise,proto3" json:"promise,omitempty"`
+	// The witnesses among the routers of `heard_sites` that have done so. Sorted.
+	HeardWitnesses []string `protobuf:"bytes,6,rep,name=heard_witnesses,json=heardWitnesses,proto3" json:"heard_witnesses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SealReport) Reset() {
@@ -270,6 +272,13 @@ func (x *SealReport) GetHeardSites() []string {
 func (x *SealReport) GetPromise() *durationpb.Duration {
 	if x != nil {
 		return x.Promise
+	}
+	return nil
+}
+
+func (x *SealReport) GetHeardWitnesses() []string {
+	if x != nil {
+		return x.HeardWitnesses
 	}
 	return nil
 }
@@ -703,7 +712,7 @@ const file_gulmora_control_v1_fencing_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x04 \x01(\bR\tisStopped\"\xe6\x01\n" +
+	"is_stopped\x18\x04 \x01(\bR\tisStopped\"\x8f\x02\n" +
 	"\n" +
 	"SealReport\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12#\n" +
@@ -711,7 +720,8 @@ const file_gulmora_control_v1_fencing_proto_rawDesc = "" +
 	"\x0fearlier_promise\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0eearlierPromise\x12\x1f\n" +
 	"\vheard_sites\x18\x04 \x03(\tR\n" +
 	"heardSites\x123\n" +
-	"\apromise\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\apromise\"\x82\x01\n" +
+	"\apromise\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\apromise\x12'\n" +
+	"\x0fheard_witnesses\x18\x06 \x03(\tR\x0eheardWitnesses\"\x82\x01\n" +
 	"\vHolderBlock\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
