@@ -36,7 +36,7 @@ Times from a desired state until the version is ready, in virtual time, with a s
 - **A reference engine does not sleep beside a serving one.** It would have to wake to load a version, which takes the serving engine out of service for that load.
 
 The first version put every drained engine to sleep under `swap_timeout`. The release that is rolled back is the one most likely to hang, so a rollback could have waited five minutes for a sleep, where
-a stop takes at most 10 s. A stalled engine now stops, and later copies are limited to four times the process's first sleep. The health monitor's last check could also reach SGLang
+a stop takes at most 10 s. A stalled engine now stops, and later copies are limited to four times the worker's longest sleep ([B601](bugs/B601-hung-first-sleep-delays-a-rollback.md)). The health monitor's last check could also reach SGLang
 after its release, which crashes it. Checks now count as requests of the instance.
 
 ## Templates and generation defaults

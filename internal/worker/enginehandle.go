@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -49,10 +48,8 @@ type engineProcess struct {
 	scope *controlv1.SwapScope
 	// fingerprint is the complete one of the latest start or swap, or nil.
 	fingerprint *controlv1.Fingerprint
-	// firstSleepDuration is 0 before the first sleep, which is the slowest because it allocates the host memory.
-	firstSleepDuration time.Duration
-	instance           engine.Instance
-	sleeper            engine.Sleeper
+	instance    engine.Instance
+	sleeper     engine.Sleeper
 	// monitor owns instance from its offer onward. It is nil for an engine that cannot hang.
 	monitor   *health.Monitor
 	reference engine.Reference
@@ -96,5 +93,5 @@ func (p *engineProcess) close() {
 	case p.reference != nil:
 		p.reference.Close()
 	}
-	*p = engineProcess{inspection: p.inspection, scope: p.scope, fingerprint: p.fingerprint, firstSleepDuration: p.firstSleepDuration}
+	*p = engineProcess{inspection: p.inspection, scope: p.scope, fingerprint: p.fingerprint}
 }

@@ -36,9 +36,9 @@ func (l *loader) runOperation(ctx context.Context, action lifecycle.Action, proc
 	defer func() { result.CanSleep = process.canSleep() }()
 	switch action {
 	case lifecycle.ActionSleep:
-		return lifecycle.Result{Err: l.sleepEngine(ctx, process)}
+		return lifecycle.Result{Err: l.sleepEngine(ctx, process, weights.Manifest().TotalBytes())}
 	case lifecycle.ActionWake:
-		return lifecycle.Result{Err: l.wakeEngine(ctx, process)}
+		return lifecycle.Result{Err: l.wakeEngine(ctx, process, weights.Manifest().TotalBytes())}
 	case lifecycle.ActionSwap:
 		return l.swapEngine(ctx, process, weights, prepared)
 	case lifecycle.ActionStartReference:

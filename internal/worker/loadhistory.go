@@ -13,6 +13,9 @@ import (
 type loadHistory struct {
 	mutex                                      sync.Mutex
 	startDuration, sleepDuration, wakeDuration time.Duration
+	// longestSleep is usually a process's first, which allocates the host memory. Its weights had longestSleepBytes.
+	longestSleep      time.Duration
+	longestSleepBytes int64
 	// engines is keyed by the profile's digest.
 	engines map[core.Digest]engineRecord
 }
@@ -56,10 +59,19 @@ func (h *loadHistory) getStartDuration() time.Duration {
 	return h.startDuration
 }
 
-func (h *loadHistory) recordSleep(duration time.Duration) {
+func (h *loadHistory) recordSleep(duration time.Duration, sizeBytes int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.sleepDuration = duration
+	if h.sleepDuration = duration; duration > h.longestSleep {
+		h.longestSleep, h.longestSleepBytes = duration, sizeBytes
+	}
+}
+
+// estimateLongestSleep scales the longest sleep up to weights of sizeBytes. It returns 0 before the first sleep.
+func (h *loadHistory) estimateLongestSleep(sizeBytes int64) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Duration(float64(h.longestSleep) * max(float64(sizeBytes)/float64(max(h.longestSleepBytes, 1)), 1))
 }
 
 func (h *loadHistory) recordWake(duration time.Duration) {

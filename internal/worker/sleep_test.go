@@ -216,3 +216,22 @@ func TestHungWakeIsReplacedByAStart(t *testing.T) {
 		require.Contains(t, f.status.Load().GetReport().GetNextLoad().GetSleepProblem(), "wake: context deadline exceeded")
 	})
 }
+
+// The last round's engines, and those that start after the cutover, first sleep in a rollback.
+func TestHungFirstSleepOfTheNewEngineDelaysARollbackByTheCopyTimeout(t *testing.T) {
+	runWithFixture(t, enableSleep, func(t *testing.T, f *fixture) {
+		v1 := f.activateVersion(f.pushVersion("v1"))
+		f.activateVersion(f.pushVersion("v2"))
+		*f.config.Engine.Fake.SleepDelay = time.Hour
+		f.requireActivationTime(v1, minCopyTimeout+wakeDelay)
+	})
+}
+
+func TestLongestSleepIsScaledOnlyToLargerWeights(t *testing.T) {
+	var history loadHistory
+	require.Zero(t, history.estimateLongestSleep(100))
+	history.recordSleep(10*time.Second, 100)
+	history.recordSleep(time.Second, 100)
+	require.Equal(t, 10*time.Second, history.estimateLongestSleep(10))
+	require.Equal(t, 50*time.Second, history.estimateLongestSleep(500))
+}

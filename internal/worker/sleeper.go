@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,18 +14,19 @@ import (
 	"github.com/gulmora/gulmora/internal/worker/engine"
 )
 
-// Clients wait for a sleep or a wake, so one that takes copyTimeoutFactor times the process's first sleep, and minCopyTimeout, has hung.
+// Clients wait for a sleep or a wake, so one that takes copyTimeoutFactor times the worker's longest sleep, and minCopyTimeout, has hung.
 const (
 	copyTimeoutFactor = 4
 	minCopyTimeout    = 30 * time.Second
 )
 
-// getCopyTimeout returns the limit on a copy of the weights of process to or from host memory.
-func (l *loader) getCopyTimeout(process *engineProcess) time.Duration {
-	if process.firstSleepDuration == 0 {
+// getCopyTimeout returns the limit on a copy of sizeBytes of weights to or from host memory.
+func (l *loader) getCopyTimeout(sizeBytes int64) time.Duration {
+	longest := l.history.estimateLongestSleep(sizeBytes)
+	if longest == 0 {
 		return l.config.Engine.SwapTimeout
 	}
-	return min(max(copyTimeoutFactor*process.firstSleepDuration, minCopyTimeout), l.config.Engine.SwapTimeout)
+	return min(max(copyTimeoutFactor*longest, minCopyTimeout), l.config.Engine.SwapTimeout)
 }
 
 // canSleep requires a fingerprint, without which a wake could not be checked.
@@ -55,8 +55,8 @@ func (l *loader) fingerprintForWakes(ctx context.Context, process *engineProcess
 }
 
 // sleepEngine ends the instance of process and its probes, and checks that the sleep has freed the device's memory.
-func (l *loader) sleepEngine(ctx context.Context, process *engineProcess) error {
-	ctx, cancel := context.WithTimeout(ctx, l.getCopyTimeout(process))
+func (l *loader) sleepEngine(ctx context.Context, process *engineProcess, sizeBytes int64) error {
+	ctx, cancel := context.WithTimeout(ctx, l.getCopyTimeout(sizeBytes))
 	defer cancel()
 	startTime := time.Now()
 	sleeper := process.instance.(engine.Sleepable).DetachSleeper()
@@ -70,15 +70,14 @@ func (l *loader) sleepEngine(ctx context.Context, process *engineProcess) error 
 		return fmt.Errorf("sleep: %w", err)
 	}
 	duration := max(time.Since(startTime), time.Millisecond)
-	process.firstSleepDuration = cmp.Or(process.firstSleepDuration, duration)
-	l.history.recordSleep(duration)
+	l.history.recordSleep(duration, sizeBytes)
 	l.logger.Info("engine asleep", "seconds", duration.Seconds())
 	return nil
 }
 
 // wakeEngine checks that process computes what it did after its latest start or swap.
-func (l *loader) wakeEngine(ctx context.Context, process *engineProcess) error {
-	copyCtx, cancel := context.WithTimeout(ctx, l.getCopyTimeout(process))
+func (l *loader) wakeEngine(ctx context.Context, process *engineProcess, sizeBytes int64) error {
+	copyCtx, cancel := context.WithTimeout(ctx, l.getCopyTimeout(sizeBytes))
 	defer cancel()
 	startTime := time.Now()
 	instance, err := process.sleeper.Wake(copyCtx)
