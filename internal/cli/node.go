@@ -142,6 +142,9 @@ func describeWorkerVersions(node *controlv1.NodeStatus, status *controlv1.Status
 		if staged.State == controlv1.VersionState_VERSION_STATE_FETCHING {
 			description += " " + formatShare(staged.StagedBytes, version.SizeBytes)
 		}
+		if staged.IsAsleep {
+			description += " asleep"
+		}
 		if staged.Error != "" {
 			description += fmt.Sprintf(" %q", staged.Error)
 		}

@@ -109,7 +109,7 @@ func swapsMostly(forecasts []*controlv1.LoadForecast) bool {
 	return 2*otherCount < len(forecasts)
 }
 
-// estimateRelease takes the forecasts of version, or of a release with the present profile. Unless maySwap, every engine starts.
+// estimateRelease takes the forecasts of version, or of a release with the present profile. Unless maySwap, every worker without a sleeper of version starts an engine.
 func (e estimator) estimateRelease(version string, forecasts []*controlv1.LoadForecast, maySwap bool) *controlv1.ReleaseEstimate {
 	loads, returns := make([]*controlv1.LoadForecast, len(forecasts)), make([]*controlv1.LoadForecast, len(forecasts))
 	var confirmationTime time.Duration
@@ -126,6 +126,9 @@ func (e estimator) estimateRelease(version string, forecasts []*controlv1.LoadFo
 		}
 		if loads[index], returns[index] = start, start; start.GetKeepsSleeper() {
 			returns[index] = &controlv1.LoadForecast{Wakes: true, KeepsSleeper: true, Duration: durationpb.New(newSleepState(start, nil).SwitchDuration)}
+		}
+		if forecast.GetWakes() {
+			loads[index] = forecast
 		}
 	}
 	policy := planner.Policy{SlackShare: e.config.CapacitySlack, MaxDelay: e.getMaxDelay()}

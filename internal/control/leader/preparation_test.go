@@ -112,8 +112,11 @@ func TestStageOnlyPreparesEveryWorker(t *testing.T) {
 	f.runFor(30 * time.Second)
 	require.Equal(t, 1, f.countWorkers("v2"), "the preview's worker")
 
+	estimate := f.getEstimates()[0].GetRollout()
+	require.Zero(t, estimate.GetPreparationRoundCount())
 	promotion := f.measureCutover(`promote_rollout {}`)
 	require.Less(t, promotion.duration, switchTimeLimit)
+	require.InDelta(t, promotion.duration.Seconds(), estimate.GetDuration().AsDuration().Seconds(), 3)
 	require.Zero(t, promotion.refusalCount)
 	startCount, _ := f.countStarts()
 	require.Equal(t, len(f.workers), startCount)
