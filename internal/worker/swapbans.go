@@ -65,8 +65,13 @@ func (b *swapBans) restoreBans(desired *controlv1.DesiredState) *controlv1.Desir
 	return desired
 }
 
-// recordBans stores the new bans of desired.
+// recordBans stores the new bans of desired. Those of cluster version 5 may have a scope that only migrateBans relates to one of the table.
 func (b *swapBans) recordBans(desired *controlv1.DesiredState) {
+	for _, verdict := range desired.GetSwapVerdicts() {
+		if verdict.GetResult() == controlv1.SwapVerdict_RESULT_MISMATCHED {
+			b.addBan(verdict.GetScope(), verdict.GetReason())
+		}
+	}
 	for _, record := range desired.GetReferenceTable() {
 		if record.GetBanReason() != "" {
 			b.addBan(record.GetScope(), record.GetBanReason())

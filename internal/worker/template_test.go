@@ -51,18 +51,28 @@ func TestEngineWithAFixedTemplateSwapsOnlyToVersionsWithThatTemplate(t *testing.
 }
 
 func TestBanOfAProfileWithItsTemplateStillApplies(t *testing.T) {
-	runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
-		v1, v2 := f.activateVersion(f.pushTemplate("v1", "old", "")), f.pushTemplate("v2", "new", "")
-		record := f.addScope(v1)
-		f.confirmVersion(v2)
-		weights, _ := f.seed.Lookup(controlapi.GetDigest(v1))
-		inspection, err := fake.New(f.config.Engine.Fake, nil).Inspect(weights)
-		require.NoError(t, err)
-		fullDigest := inspection.Profile.FullDigest()
-		require.NotEqual(t, record.GetScope().GetProfile(), fullDigest[:])
-		f.desired.ReferenceTable = append(f.desired.ReferenceTable, &controlv1.ScopeRecord{
-			Scope: &controlv1.SwapScope{Profile: fullDigest[:], Platform: record.GetScope().GetPlatform()}, BanReason: "the earlier ban",
+	const reason = "the earlier ban"
+	for name, addBan := range map[string]func(*controlv1.DesiredState, *controlv1.SwapScope){
+		"in the reference table": func(desired *controlv1.DesiredState, scope *controlv1.SwapScope) {
+			desired.ReferenceTable = append(desired.ReferenceTable, &controlv1.ScopeRecord{Scope: scope, BanReason: reason})
+		},
+		"among the verdicts of cluster version 5": func(desired *controlv1.DesiredState, scope *controlv1.SwapScope) {
+			desired.SwapVerdicts = []*controlv1.SwapVerdict{{Scope: scope, Result: controlv1.SwapVerdict_RESULT_MISMATCHED, Reason: reason}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
+				v1, v2 := f.activateVersion(f.pushTemplate("v1", "old", "")), f.pushTemplate("v2", "new", "")
+				record := f.addScope(v1)
+				f.confirmVersion(v2)
+				weights, _ := f.seed.Lookup(controlapi.GetDigest(v1))
+				inspection, err := fake.New(f.config.Engine.Fake, nil).Inspect(weights)
+				require.NoError(t, err)
+				fullDigest := inspection.Profile.FullDigest()
+				require.NotEqual(t, record.GetScope().GetProfile(), fullDigest[:])
+				addBan(f.desired, &controlv1.SwapScope{Profile: fullDigest[:], Platform: record.GetScope().GetPlatform()})
+				require.Equal(t, reason, f.stageVersion(v2).GetRestartReason())
+			})
 		})
-		require.Equal(t, "the earlier ban", f.stageVersion(v2).GetRestartReason())
-	})
+	}
 }
