@@ -151,16 +151,19 @@ func TestContinuationEqualsTheUninterruptedResponseWithADraftModel(t *testing.T)
 
 func TestEmbeddingServerPassesTheProbe(t *testing.T) {
 	t.Parallel()
-	runCase := func(t *testing.T, server enginetest.Server) {
+	runCase := func(t *testing.T, server enginetest.Server) *instance {
 		loaded := loadRealServer(t, server)
 		require.NoError(t, engine.Probe(t.Context(), loaded, "Hi"))
 		body, end, err := engine.ReadResponse(t.Context(), loaded, &workerv1.Request{Endpoint: workerv1.Endpoint_ENDPOINT_EMBEDDINGS, Body: []byte(`{"input":["m1w3","m1w4"]}`)})
 		require.NoError(t, err)
 		require.EqualValues(t, 64, gjson.GetBytes(body, "data.1.embedding.#").Int(), engine.DescribeFailure(end))
+		return loaded
 	}
 	t.Run("vllm", func(t *testing.T) {
 		t.Parallel()
-		runCase(t, withArguments(enginetest.GetVLLMServer(t), "--runner", "pooling", "--max-model-len", "512"))
+		server, _ := enginetest.GetSwappingVLLMServer(t)
+		_, err := runCase(t, withArguments(server, "--runner", "pooling", "--max-model-len", "512")).GetPlatform(t.Context())
+		require.ErrorContains(t, err, "a pooling model has no logprobs")
 	})
 	t.Run("llama", func(t *testing.T) {
 		runCase(t, withArguments(enginetest.GetLlamaServer(t), "--embeddings", "--pooling", "mean"))

@@ -21,6 +21,7 @@ def list_no_swap_reasons(worker: Any) -> list[str]:
     runner, config = worker.model_runner, worker.vllm_config
     speculation = config.speculative_config
     reasons = {
+        "a pooling model has no logprobs for a fingerprint": config.model_config.runner_type == "pooling",
         "its encoder cache outlives a swap": getattr(runner, "supports_mm_inputs", config.model_config.is_multimodal_model),
         "its KV connector outlives a swap": config.kv_transfer_config is not None,
         "vLLM does not reload a draft model": speculation is not None and speculation.method not in WEIGHTLESS_SPECULATION,
