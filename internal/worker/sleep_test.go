@@ -219,7 +219,7 @@ func TestHungWakeIsReplacedByAStart(t *testing.T) {
 
 // The last round's engines, and those that start after the cutover, first sleep in a rollback.
 func TestHungFirstSleepOfTheNewEngineDelaysARollbackByTheCopyTimeout(t *testing.T) {
-	runWithFixture(t, enableSleep, func(t *testing.T, f *fixture) {
+	runWithFixture(t, enableSleep, func(_ *testing.T, f *fixture) {
 		v1 := f.activateVersion(f.pushVersion("v1"))
 		f.activateVersion(f.pushVersion("v2"))
 		*f.config.Engine.Fake.SleepDelay = time.Hour
