@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
@@ -147,12 +148,27 @@ func TestReasoningAndToolCallsMigrateAndResumeAtEveryPosition(t *testing.T) {
 		ended.Wait()
 		return streamCount
 	}
+	// The other site's worker is drained while the streams start, because a burst that gives an engine a backlog would spill.
+	waitForSpillTargets := func(routerIndex int, expectedCount float64) {
+		require.Eventually(t, func() bool {
+			return labtest.ReadMetric(t, lab.routers[routerIndex], "gulmora_router_spill_targets") == expectedCount
+		}, labtest.Timeout, 50*time.Millisecond)
+	}
+	lab.Run(t, "node", "drain", "site2-worker1")
+	waitForSpillTargets(0, 0)
 	// A stream migrates only once it has a token.
-	streamCount := interruptStreams(lab.clients[0], 2, func() { lab.Run(t, "node", "drain", "site1-worker1") })
+	streamCount := interruptStreams(lab.clients[0], 2, func() {
+		lab.Run(t, "node", "undrain", "site2-worker1")
+		waitForSpillTargets(0, 1)
+		lab.Run(t, "node", "drain", "site1-worker1")
+	})
 	require.Equal(t, streamCount, labtest.ReadMetric(t, lab.routers[0], "gulmora_router_migrations_total"))
 
-	lab.Run(t, "node", "undrain", "site1-worker1")
-	lab.waitUntilCurrent(t)
-	streamCount = interruptStreams(lab.clients[1], 1, func() { require.NoError(t, lab.ApplyAction(cluster.ActionKill, "site2-worker1")) })
+	waitForSpillTargets(1, 0)
+	streamCount = interruptStreams(lab.clients[1], 1, func() {
+		lab.Run(t, "node", "undrain", "site1-worker1")
+		waitForSpillTargets(1, 1)
+		require.NoError(t, lab.ApplyAction(cluster.ActionKill, "site2-worker1"))
+	})
 	require.GreaterOrEqual(t, labtest.ReadMetric(t, lab.routers[1], "gulmora_router_resumptions_total"), streamCount)
 }

@@ -2,14 +2,15 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/bubble"
 )
 
 func TestHandshakesTakeTurnsAndFrozenPeersYield(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		limiter, startedAt := newHandshakeLimiter(), time.Now()
 		acquireSlots := func(count int) (release func()) {
 			for range count {
