@@ -63,9 +63,13 @@ func Join(ctx context.Context, options JoinOptions) (role core.Role, err error) 
 	return role, err
 }
 
+func (o JoinOptions) getTLSFiles() pki.Files {
+	return pki.FilesIn(filepath.Join(o.Directory, tlsDirectory))
+}
+
 // updateDirectory writes the configuration last, because its presence means that the node has joined.
 func (o JoinOptions) updateDirectory(ctx context.Context) (core.Role, error) {
-	configPath, files := filepath.Join(o.Directory, ConfigFile), pki.FilesIn(filepath.Join(o.Directory, tlsDirectory))
+	configPath, files := filepath.Join(o.Directory, ConfigFile), o.getTLSFiles()
 	content, err := os.ReadFile(configPath)
 	hasJoined := err == nil
 	var fleet Description
@@ -88,6 +92,8 @@ func (o JoinOptions) updateDirectory(ctx context.Context) (core.Role, error) {
 		if !hasJoined {
 			fleet = parsed.Fleet
 			earlier, err = describeNewMachine(token.Identity())
+		} else if !token.TrustsSignerOf(files) { // A rotation of the authority must end every earlier key.
+			err = fmt.Errorf("the expired certificate in %s is from another authority than the token: join with an empty --dir, or with a token of that authority", o.Directory)
 		}
 		if err != nil {
 			return "", err
@@ -99,7 +105,7 @@ func (o JoinOptions) updateDirectory(ctx context.Context) (core.Role, error) {
 	}
 	entry, content, err := o.renderConfig(fleet, earlier)
 	if err == nil && token != nil {
-		err = o.fetchCertificate(ctx, token, fleet.listControls(), entry, files)
+		err = o.fetchCertificate(ctx, token, fleet.listControls(), entry, hasJoined)
 	}
 	if err != nil {
 		return "", err
@@ -194,7 +200,8 @@ func (o JoinOptions) renderConfig(fleet Description, earlier Node) (entry Node, 
 }
 
 // fetchCertificate registers entry, unless the registry has it with the directory's key, and saves a certificate for that key.
-func (o JoinOptions) fetchCertificate(ctx context.Context, token *pki.Credentials, controls []core.Member, entry Node, files pki.Files) error {
+func (o JoinOptions) fetchCertificate(ctx context.Context, token *pki.Credentials, controls []core.Member, entry Node, hasJoined bool) error {
+	files := o.getTLSFiles()
 	dialer, err := transport.NewDialer(token, entry.Network)
 	if err != nil {
 		return err
@@ -210,7 +217,10 @@ func (o JoinOptions) fetchCertificate(ctx context.Context, token *pki.Credential
 		return client.New(dialer, controls).SendRegistration(ctx, request)
 	}
 	response, err := register()
-	if response.GetNeedsNewKey() { // The directory has the key of a removed node. An expired certificate stays, so that a repetition joins again.
+	if response.GetNeedsNewKey() { // The directory has the key of a removed node.
+		if hasJoined { // A service manager repeats the command, which must not undo the removal.
+			return fmt.Errorf("%s %s was removed or replaced: to add it again, join with an empty --dir", entry.Role, entry.Name)
+		}
 		if err = os.Remove(files.Key); err == nil {
 			response, err = register()
 		}

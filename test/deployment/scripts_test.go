@@ -96,3 +96,14 @@ func TestStageNodeIgnoresTheOutputOfALoginShell(t *testing.T) {
 		test ! -e usr/local/bin/gulmora.staged-worker
 		diff etc/gulmora/worker{,.staged}/config.yaml`)
 }
+
+func TestJoinNodeStartsARouter(t *testing.T) {
+	w := newStagingWorkstation(t, "data")
+	require.Regexp(t, `router +router +east .* running`, w.RunScript(w.Localize(`unset GULMORA_SETTINGS_ONLY
+		export GULMORA_CLUSTER=$PWD/fleet/cluster.json
+		deploy/install-node fleet control
+		gulmora node token --site east --role router > token
+		ssh router sudo deploy/join-node --token-file - --name router --address router:7400 --client-listen router:443 < token
+		test -s machines/router/etc/gulmora/router/config.yaml
+		until gulmora node list | grep 'router .* running'; do sleep 0.2; done`)))
+}

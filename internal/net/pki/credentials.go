@@ -176,6 +176,12 @@ func (c *Credentials) PrecedesAuthorities(instant time.Time) bool {
 	})
 }
 
+// TrustsSignerOf reports whether a trusted authority signed the certificate in files, which may have expired.
+func (c *Credentials) TrustsSignerOf(files Files) bool {
+	chain, err := readCertificates(files.Certificate)
+	return err == nil && slices.ContainsFunc(c.listRoots(), func(root *x509.Certificate) bool { return chain[len(chain)-1].CheckSignatureFrom(root) == nil })
+}
+
 func (c *Credentials) listRoots() []*x509.Certificate {
 	if c.getMaterial == nil {
 		return nil
