@@ -3,8 +3,11 @@ package access_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -13,7 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/node/launch"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -148,6 +154,82 @@ func TestWorkerReturnsAtAnotherAddressWithNewSettingsAfterItsCertificateHasExpir
 	keptKey, err := pki.EnsureKey(files.Key)
 	require.NoError(t, err)
 	require.Equal(t, key, keptKey)
+}
+
+func TestExpiredCertificateUndoesNoRemovalAndNoRotation(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, withSetting(core.RoleControl, "worker_certificate_lifetime", "10s"))
+	addresses, directory := nodetest.ReserveAddresses(t, 4), t.TempDir()
+	createToken := func(role core.Role) string {
+		return f.writeFile(f.run("node token --site site1 --role %s", role))
+	}
+	const join = "join --no-start --dir %s/%s --name %[2]s --token-file %s %s"
+	workerToken, routerToken := createToken(core.RoleWorker), createToken(core.RoleRouter)
+	f.run(join, directory, "removed-router", routerToken, "--address "+addresses[0]+" --client-listen "+addresses[1])
+	f.run(join, directory, "removed-worker", workerToken, "--ephemeral --address "+addresses[2])
+	f.run("node remove removed-router removed-worker")
+	stop := f.start("join --ephemeral --dir %s/stopped --name stopped --token-file %s --address %s", directory, workerToken, addresses[3])
+	f.waitForNode(`stopped .* ready`)
+	stop()
+	f.waitUntil(func(collect *assert.CollectT) {
+		assert.True(collect, pki.HasExpired(pki.FilesIn(filepath.Join(directory, "stopped", "tls"))))
+	})
+	f.requireFailure("was removed", join, directory, "removed-router", routerToken, "")
+	f.requireFailure("was removed", join, directory, "removed-worker", workerToken, "--ephemeral")
+
+	for _, step := range []string{"prepare", "switch", "finish"} {
+		f.run("certificate rotate-ca %s", step)
+		time.Sleep(reload.CheckInterval)
+	}
+	f.requireFailure("from another authority", join, directory, "stopped", createToken(core.RoleWorker), "--ephemeral")
+	require.NotRegexp(t, "removed|stopped", f.run("node list"))
+}
+
+func TestRestartOfAnEphemeralWorkerKeepsADeadOneInTheGate(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	token, addresses, expectedSlots := f.createToken("1h"), nodetest.ReserveAddresses(t, 3), f.getFirstSiteSlots()+16
+	killed, stopped := f.startEphemeralWorker(token, "killed", addresses[0], 8), f.startEphemeralWorker(token, "stopped", addresses[1], 8)
+	f.waitUntil(func(collect *assert.CollectT) { assert.Equal(collect, expectedSlots, f.getFirstSiteSlots()) })
+	require.NoError(t, killed.Kill())
+	require.NoError(t, stopped.Signal(syscall.SIGTERM))
+	f.waitForNode(`killed .*unreachable`)
+	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), "stopped") })
+	f.startEphemeralWorker(token, "successor", addresses[2], 8)
+	expectedfailure.Run(t, "B651", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return f.getFirstSiteSlots() == expectedSlots }, 5*time.Second, 200*time.Millisecond)
+	})
+}
+
+func TestWitnessesThatMoveDuringAControlOutageKeepExtendingLeases(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, func(layout *topology.Topology) { layout.SiteCount = 1 })
+	addresses, directory := nodetest.ReserveAddresses(t, 8), t.TempDir()
+	var stopRouters []func()
+	for index := range 2 {
+		token := f.writeFile(f.run("node token --site joined%d --new-site --role router", index))
+		stopRouters = append(stopRouters, f.start("join --dir %s/%d --name router%[2]d --token-file %s --address %s --client-listen %s --settings %s",
+			directory, index, token, addresses[index], addresses[index+2], f.writeFile("router: {withdrawal_delay: 0s}")))
+	}
+	f.waitUntil(func(collect *assert.CollectT) { assert.Contains(collect, f.run("status"), "3 of 3 witnesses respond") })
+	f.run("lab fault kill control1")
+	// Each restarted witness votes only after both others have answered its poll. The second learns the first's address from the third.
+	for index, stop := range stopRouters {
+		stop()
+		f.start("join --dir %s/%d --address %s --admin-listen %s", directory, index, addresses[index+4], addresses[index+6])
+		f.waitUntil(func(collect *assert.CollectT) {
+			response, err := http.Get("http://" + addresses[index+6] + "/metrics")
+			require.NoError(collect, err)
+			defer response.Body.Close()
+			metrics, _ := io.ReadAll(response.Body)
+			assert.True(collect, regexp.MustCompile(`(?m)^gulmora_router_witness_voting\S* 1$`).Match(metrics), "router%d does not vote", index)
+		})
+	}
+	// The second router's last vote at its registered address is now older than an extension.
+	for _, url := range []string{f.File.NodesWithRole(core.RoleRouter)[0].URL, "http://" + addresses[2], "http://" + addresses[3]} {
+		_, err := requestCompletion(url, f.File.APIKey)
+		require.NoError(t, err, url)
+	}
 }
 
 func TestEngineThatChangesOutsideAnEpochIsReportedUntilTheNextOne(t *testing.T) {

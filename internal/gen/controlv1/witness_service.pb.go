@@ -30,7 +30,7 @@ type CallWitnessRequest struct {
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// DesiredState.log_index of the caller's state.
 	StateIndex uint64 `protobuf:"varint,3,opt,name=state_index,json=stateIndex,proto3" json:"state_index,omitempty"`
-	// The caller's advertised address, for a recipient that has no registry.
+	// The caller's advertised address, for a recipient whose registry lacks it.
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// Without an operation, the request only announces state_index.
 	//
@@ -172,7 +172,9 @@ type CallWitnessResponse struct {
 	//	*CallWitnessResponse_Vote
 	//	*CallWitnessResponse_PollAnswer
 	//	*CallWitnessResponse_FetchedState
-	Result        isCallWitnessResponse_Result `protobuf_oneof:"result"`
+	Result isCallWitnessResponse_Result `protobuf_oneof:"result"`
+	// By name, the addresses of the responder's recent callers that differ from its registry.
+	MovedRouters  map[string]string `protobuf:"bytes,190,rep,name=moved_routers,json=movedRouters,proto3" json:"moved_routers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *CallWitnessResponse) GetFetchedState() *FetchedState {
 		if x, ok := x.Result.(*CallWitnessResponse_FetchedState); ok {
 			return x.FetchedState
 		}
+	}
+	return nil
+}
+
+func (x *CallWitnessResponse) GetMovedRouters() map[string]string {
+	if x != nil {
+		return x.MovedRouters
 	}
 	return nil
 }
@@ -963,7 +972,7 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\x04poll\x18\x06 \x01(\v2\x1f.gulmora.control.v1.PollRequestH\x00R\x04poll\x12H\n" +
 	"\vfetch_state\x18\a \x01(\v2%.gulmora.control.v1.FetchStateRequestH\x00R\n" +
 	"fetchStateB\v\n" +
-	"\toperation\"\xba\x02\n" +
+	"\toperation\"\xdc\x03\n" +
 	"\x13CallWitnessResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -972,7 +981,11 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\x04vote\x18\x04 \x01(\v2\x18.gulmora.control.v1.VoteH\x00R\x04vote\x12A\n" +
 	"\vpoll_answer\x18\x05 \x01(\v2\x1e.gulmora.control.v1.PollAnswerH\x00R\n" +
 	"pollAnswer\x12G\n" +
-	"\rfetched_state\x18\x06 \x01(\v2 .gulmora.control.v1.FetchedStateH\x00R\ffetchedStateB\b\n" +
+	"\rfetched_state\x18\x06 \x01(\v2 .gulmora.control.v1.FetchedStateH\x00R\ffetchedState\x12_\n" +
+	"\rmoved_routers\x18\xbe\x01 \x03(\v29.gulmora.control.v1.CallWitnessResponse.MovedRoutersEntryR\fmovedRouters\x1a?\n" +
+	"\x11MovedRoutersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
 	"\x06result\"\x81\x01\n" +
 	"\rExtendRequest\x12=\n" +
 	"\abarrier\x18\x01 \x01(\v2#.gulmora.control.v1.HistoryPositionR\abarrier\x121\n" +
@@ -1037,7 +1050,7 @@ func file_gulmora_control_v1_witness_service_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_witness_service_proto_rawDescData
 }
 
-var file_gulmora_control_v1_witness_service_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_gulmora_control_v1_witness_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_gulmora_control_v1_witness_service_proto_goTypes = []any{
 	(*CallWitnessRequest)(nil),     // 0: gulmora.control.v1.CallWitnessRequest
 	(*CallWitnessResponse)(nil),    // 1: gulmora.control.v1.CallWitnessResponse
@@ -1052,9 +1065,10 @@ var file_gulmora_control_v1_witness_service_proto_goTypes = []any{
 	(*LeaseStatus)(nil),            // 10: gulmora.control.v1.LeaseStatus
 	(*Outage)(nil),                 // 11: gulmora.control.v1.Outage
 	(*OutageSite)(nil),             // 12: gulmora.control.v1.OutageSite
-	(*HistoryPosition)(nil),        // 13: gulmora.control.v1.HistoryPosition
-	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
-	(*DesiredState)(nil),           // 15: gulmora.control.v1.DesiredState
+	nil,                            // 13: gulmora.control.v1.CallWitnessResponse.MovedRoutersEntry
+	(*HistoryPosition)(nil),        // 14: gulmora.control.v1.HistoryPosition
+	(*durationpb.Duration)(nil),    // 15: google.protobuf.Duration
+	(*DesiredState)(nil),           // 16: gulmora.control.v1.DesiredState
 }
 var file_gulmora_control_v1_witness_service_proto_depIdxs = []int32{
 	2,  // 0: gulmora.control.v1.CallWitnessRequest.extend:type_name -> gulmora.control.v1.ExtendRequest
@@ -1063,29 +1077,30 @@ var file_gulmora_control_v1_witness_service_proto_depIdxs = []int32{
 	3,  // 3: gulmora.control.v1.CallWitnessResponse.vote:type_name -> gulmora.control.v1.Vote
 	5,  // 4: gulmora.control.v1.CallWitnessResponse.poll_answer:type_name -> gulmora.control.v1.PollAnswer
 	7,  // 5: gulmora.control.v1.CallWitnessResponse.fetched_state:type_name -> gulmora.control.v1.FetchedState
-	13, // 6: gulmora.control.v1.ExtendRequest.barrier:type_name -> gulmora.control.v1.HistoryPosition
-	14, // 7: gulmora.control.v1.ExtendRequest.length:type_name -> google.protobuf.Duration
-	14, // 8: gulmora.control.v1.Vote.earlier_promise:type_name -> google.protobuf.Duration
-	14, // 9: gulmora.control.v1.Vote.fence_bound:type_name -> google.protobuf.Duration
-	14, // 10: gulmora.control.v1.Vote.allowance:type_name -> google.protobuf.Duration
-	13, // 11: gulmora.control.v1.PollAnswer.barrier:type_name -> gulmora.control.v1.HistoryPosition
-	14, // 12: gulmora.control.v1.PollAnswer.allowance:type_name -> google.protobuf.Duration
-	15, // 13: gulmora.control.v1.FetchedState.state:type_name -> gulmora.control.v1.DesiredState
-	10, // 14: gulmora.control.v1.GetLeaseStatusResponse.status:type_name -> gulmora.control.v1.LeaseStatus
-	15, // 15: gulmora.control.v1.LeaseStatus.state:type_name -> gulmora.control.v1.DesiredState
-	14, // 16: gulmora.control.v1.LeaseStatus.remaining:type_name -> google.protobuf.Duration
-	14, // 17: gulmora.control.v1.LeaseStatus.extension_remaining:type_name -> google.protobuf.Duration
-	14, // 18: gulmora.control.v1.LeaseStatus.control_silence:type_name -> google.protobuf.Duration
-	12, // 19: gulmora.control.v1.Outage.sites:type_name -> gulmora.control.v1.OutageSite
-	0,  // 20: gulmora.control.v1.WitnessService.CallWitness:input_type -> gulmora.control.v1.CallWitnessRequest
-	8,  // 21: gulmora.control.v1.WitnessService.GetLeaseStatus:input_type -> gulmora.control.v1.GetLeaseStatusRequest
-	1,  // 22: gulmora.control.v1.WitnessService.CallWitness:output_type -> gulmora.control.v1.CallWitnessResponse
-	9,  // 23: gulmora.control.v1.WitnessService.GetLeaseStatus:output_type -> gulmora.control.v1.GetLeaseStatusResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 6: gulmora.control.v1.CallWitnessResponse.moved_routers:type_name -> gulmora.control.v1.CallWitnessResponse.MovedRoutersEntry
+	14, // 7: gulmora.control.v1.ExtendRequest.barrier:type_name -> gulmora.control.v1.HistoryPosition
+	15, // 8: gulmora.control.v1.ExtendRequest.length:type_name -> google.protobuf.Duration
+	15, // 9: gulmora.control.v1.Vote.earlier_promise:type_name -> google.protobuf.Duration
+	15, // 10: gulmora.control.v1.Vote.fence_bound:type_name -> google.protobuf.Duration
+	15, // 11: gulmora.control.v1.Vote.allowance:type_name -> google.protobuf.Duration
+	14, // 12: gulmora.control.v1.PollAnswer.barrier:type_name -> gulmora.control.v1.HistoryPosition
+	15, // 13: gulmora.control.v1.PollAnswer.allowance:type_name -> google.protobuf.Duration
+	16, // 14: gulmora.control.v1.FetchedState.state:type_name -> gulmora.control.v1.DesiredState
+	10, // 15: gulmora.control.v1.GetLeaseStatusResponse.status:type_name -> gulmora.control.v1.LeaseStatus
+	16, // 16: gulmora.control.v1.LeaseStatus.state:type_name -> gulmora.control.v1.DesiredState
+	15, // 17: gulmora.control.v1.LeaseStatus.remaining:type_name -> google.protobuf.Duration
+	15, // 18: gulmora.control.v1.LeaseStatus.extension_remaining:type_name -> google.protobuf.Duration
+	15, // 19: gulmora.control.v1.LeaseStatus.control_silence:type_name -> google.protobuf.Duration
+	12, // 20: gulmora.control.v1.Outage.sites:type_name -> gulmora.control.v1.OutageSite
+	0,  // 21: gulmora.control.v1.WitnessService.CallWitness:input_type -> gulmora.control.v1.CallWitnessRequest
+	8,  // 22: gulmora.control.v1.WitnessService.GetLeaseStatus:input_type -> gulmora.control.v1.GetLeaseStatusRequest
+	1,  // 23: gulmora.control.v1.WitnessService.CallWitness:output_type -> gulmora.control.v1.CallWitnessResponse
+	9,  // 24: gulmora.control.v1.WitnessService.GetLeaseStatus:output_type -> gulmora.control.v1.GetLeaseStatusResponse
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_witness_service_proto_init() }
@@ -1112,7 +1127,7 @@ func file_gulmora_control_v1_witness_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_witness_service_proto_rawDesc), len(file_gulmora_control_v1_witness_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

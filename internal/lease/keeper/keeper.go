@@ -62,6 +62,7 @@ type Keeper struct {
 	holder               *lease.Holder
 	records              *recordWriter
 	release              releaseScheduler
+	peerAddresses        peerAddresses
 	desired              *controlv1.DesiredState // The last argument of OnDesiredState.
 	leaderTerm           uint64
 	hasLease, isExtended bool
@@ -87,6 +88,7 @@ func New(router *node.Node, callbacks Callbacks) (*Keeper, error) {
 		callbacks:     callbacks,
 		reportChanged: wakeup.NewSignal(),
 		tasks:         make(chan func()),
+		peerAddresses: peerAddresses{},
 		holder:        lease.NewHolder(router.Identity.Name, router.Identity.Site, router.Incarnation, file.GetRecord()),
 		records:       newRecordWriter(file, router.Logger),
 		lapseCount: metrics.NewCounter(prometheus.CounterOpts{
@@ -133,7 +135,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 			request, registry := k.newRequest(), k.holder.GetDesiredState().GetRegistry()
 			calls.Go(func() { wakeup.SendUnlessDone(ctx, results, k.sendRenewal(ctx, request, registry)) })
 		}
-		for _, call := range k.holder.ListWitnessCalls(k.node.Clock.Now()) {
+		for _, call := range k.listWitnessCalls() {
 			calls.Go(func() { k.sendWitnessCall(ctx, call) })
 		}
 		for _, call := range k.holder.ListVoterCalls(k.node.Clock.Now()) {

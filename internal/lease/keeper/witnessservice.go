@@ -31,7 +31,11 @@ func (s witnessService) CallWitness(ctx context.Context, request *connect.Reques
 	peer, responses := transport.PeerFromContext(ctx), make(chan *controlv1.CallWitnessResponse, 1)
 	sender := core.Member{Name: peer.Name, Role: peer.Role, Site: peer.Site}
 	wakeup.SendUnlessDone(ctx, s.keeper.tasks, func() {
-		responses <- s.keeper.holder.HandleWitnessRequest(s.keeper.node.Clock.Now(), sender, request.Msg)
+		now, holder := s.keeper.node.Clock.Now(), s.keeper.holder
+		s.keeper.peerAddresses.recordCaller(now.Boot, sender.Name, request.Msg.GetAddress())
+		response := holder.HandleWitnessRequest(now, sender, request.Msg)
+		response.MovedRouters = s.keeper.peerAddresses.listMoved(now.Boot, holder.GetDesiredState().GetRegistry())
+		responses <- response
 	})
 	select {
 	case <-ctx.Done():
@@ -45,6 +49,16 @@ func (s witnessService) GetLeaseStatus(context.Context, *connect.Request[control
 	return connect.NewResponse(&controlv1.GetLeaseStatusResponse{Status: s.keeper.status.Load()}), nil
 }
 
+// listWitnessCalls returns the holder's due calls, with the current addresses of both ends in place of the registered ones.
+func (k *Keeper) listWitnessCalls() []lease.WitnessCall {
+	now := k.node.Clock.Now()
+	calls := k.holder.ListWitnessCalls(now)
+	for index, call := range calls {
+		call.Request.Address, calls[index].Recipient = k.node.Config.Address, k.peerAddresses.resolveMember(now.Boot, call.Recipient)
+	}
+	return calls
+}
+
 // sendWitnessCall treats a failure as a lost message. The holder repeats its calls at a bounded rate.
 func (k *Keeper) sendWitnessCall(ctx context.Context, call lease.WitnessCall) {
 	ctx, cancel := context.WithTimeout(ctx, witness.MaxExtension)
@@ -56,6 +70,7 @@ func (k *Keeper) sendWitnessCall(ctx context.Context, call lease.WitnessCall) {
 		return
 	}
 	wakeup.SendUnlessDone(ctx, k.tasks, func() {
+		k.peerAddresses.recordRelayed(k.node.Clock.Now().Boot, response.Msg.GetMovedRouters())
 		k.holder.HandleWitnessResponse(k.node.Clock.Now(), call.Recipient, response.Msg)
 		k.publishLease()
 	})
