@@ -20,6 +20,7 @@ Routers called witnesses at their registered addresses, and only the control gro
 
 A call has its sender's configured address. A router uses that for 20 s, and reports it in its responses if the registry has another, so that two routers that have both moved find each other.
 Each connection verifies its peer's name, so a wrong address can only lose a call. Spill and `gulmora status` still use the registered address until the control group returns.
+A router that restarts knows only the registered addresses, so one router must keep its own: on real processes, the last of three to move got no lease.
 
 ## Verification
 
