@@ -51,7 +51,7 @@ func (f fleet) getFirstSiteSlots() int64 {
 func TestDeadEphemeralWorkerCountsUntilItsReplacementIsReady(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
-	token, addresses, expectedSlots := f.createToken("1h"), nodetest.ReserveAddresses(t, 4), f.getFirstSiteSlots()
+	token, addresses, expectedSlots := f.createToken("1h"), nodetest.ReserveAddresses(t, 5), f.getFirstSiteSlots()
 	waitForSlots := func(addedSlots int64) {
 		expectedSlots += addedSlots
 		f.waitUntil(func(collect *assert.CollectT) { assert.Equal(collect, expectedSlots, f.getFirstSiteSlots()) })
@@ -64,8 +64,10 @@ func TestDeadEphemeralWorkerCountsUntilItsReplacementIsReady(t *testing.T) {
 	f.waitForNode(`(?s)killed [^\n]*unreachable.*paused [^\n]*unreachable`)
 	f.startEphemeralWorker(token, "small", addresses[2], 8)
 	waitForSlots(8)
+	f.run("join --ephemeral --no-start --token-file %s --name unstarted --address %s --dir %s", token.path, addresses[4], t.TempDir())
 	f.run("rollout start v2 --detach")
 	require.Never(t, func() bool { return f.getFirstSiteSlots() != expectedSlots }, 13*time.Second, 200*time.Millisecond)
+	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), "unstarted") })
 	require.Regexp(t, `"state": "(staging|stalled)"`, f.run("rollout status --json"))
 
 	f.startEphemeralWorker(token, "successor1", addresses[0], 256)
@@ -196,9 +198,11 @@ func TestRestartOfAnEphemeralWorkerKeepsADeadOneInTheGate(t *testing.T) {
 	f.waitForNode(`killed .*unreachable`)
 	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), "stopped") })
 	f.startEphemeralWorker(token, "successor", addresses[2], 8)
-	expectedfailure.Run(t, "B651", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return f.getFirstSiteSlots() == expectedSlots }, 5*time.Second, 200*time.Millisecond)
-	})
+	for deadline := time.Now().Add(5 * time.Second); f.getFirstSiteSlots() != expectedSlots && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Millisecond)
+	}
+	slotCount := f.getFirstSiteSlots()
+	expectedfailure.Run(t, "B651", func(t require.TestingT) { require.Equal(t, expectedSlots, slotCount) })
 }
 
 func TestWitnessesThatMoveDuringAControlOutageKeepExtendingLeases(t *testing.T) {
