@@ -219,6 +219,11 @@ func TestSiteThatLongPromptsSaturateSpillsAndRefusesNothing(t *testing.T) {
 				for range 5 {
 					require.EqualValues(t, "east", startLongPrompt())
 				}
+				north := fleet.addRouter("north")
+				require.EqualValues(t, "east", fleet.runPrompt(north, "", newText(300, 100)).Member.Site, "a site without workers has no other slot")
+				if !example.isDecoded {
+					require.Zero(t, north.readMetric("spill_targets"))
+				}
 				fleet.addTrackedWorkers("west", 2, 256, example.capacity)
 				fleet.addRouter("west")
 				east.waitForMetric("spill_targets", 1)

@@ -89,6 +89,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B430](B430-unknown-workers-count-as-absent.md) | A new leader unregisters the ephemeral workers of a site whose list it lacks | fixed |
 | [B431](B431-textual-dnqualifier-stops-a-node.md) | A node does not start if its certificate's dnQualifier is no number | fixed |
 | [B610](B610-stale-worker-list-counts-as-fresh.md) | A wave is planned from a site's stale list of workers after a partition | fixed |
+| [B611](B611-two-lost-witnesses-block-rollbacks.md) | Two lost routers block every rollback until a healthy site is removed | fixed |
 
 ## Access
 
@@ -208,6 +209,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B460](B460-upgrade-lifts-a-swap-ban.md) | An upgrade from 4536d6f7 lifts vLLM's bans of swaps | fixed |
 | [B461](B461-small-release-hides-stale-state.md) | Without a reference engine, a small release hides stale state that is in no tensor of the model | fixed |
 | [B600](B600-swap-keeps-a-configured-template.md) | A swap keeps the template that a wrapper script has named | fixed |
+| [B601](B601-hung-first-sleep-delays-a-rollback.md) | A new engine whose first sleep hangs delays its rollback by five minutes | fixed |
+| [B602](B602-replaced-workers-lose-a-ban.md) | Workers that an upgrade replaces lose a ban of 4536d6f7 | fixed |
+| [B603](B603-embedding-engine-claims-to-swap.md) | An engine that serves only embeddings claims that it can swap | fixed |
 
 ## Requests
 
@@ -282,6 +286,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B570](B570-idle-connections-to-a-stopping-router.md) | Behind a TCP load balancer, idle connections bring requests to a stopping router | fixed |
 | [B620](B620-connected-peers-without-an-offer.md) | A router cannot spill while its two peers are connected but unusable | fixed |
 | [B621](B621-quarantine-from-a-site-without-workers.md) | A quarantine from a site without workers reaches two routers of each other site | fixed |
+| [B560](B560-backlog-refuses-spilled-requests.md) | A site whose engines have a backlog refuses other sites' requests beside free slots | fixed |
+| [B630](B630-low-priority-fills-kv-memory.md) | Low priority fills the KV memory, and other requests spill and wait | fixed |
 
 ## Engines and workers
 
@@ -385,6 +391,11 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B420](B420-engine-directory-becomes-empty.md) | An engine's directory becomes empty after the write-back | fixed |
 | [B421](B421-coded-log-is-replayed-once.md) | An origin does not restore a version from its coded log after the base is repaired | fixed |
 | [B422](B422-earlier-origin-ignores-a-coded-log.md) | An origin that returns to the earlier binary lacks a confirmed push | fixed |
+| [B640](B640-write-back-misses-lost-writes.md) | An origin deletes its coded log although the write-back has lost blocks | fixed |
+| [B641](B641-failed-fsync-loses-later-writes.md) | A failed fsync loses the blocks that are written while it runs | fixed |
+| [B642](B642-single-file-log-is-ignored.md) | A coded log of 2f6c0630 is not replayed | fixed |
+| [B643](B643-modified-disk-copy-replaces-memory-copy.md) | A modified file on the disk replaces the intact copy in memory | fixed |
+| [B644](B644-write-during-the-write-back.md) | A write to a file during its write-back is found only at the next load or scrub | open |
 
 ## Operator tools
 

@@ -173,9 +173,11 @@ type VersionCapacity struct {
 	// do not need, and whose prefills its engines could start soon.
 	MigrationSlots int64 `protobuf:"varint,4,opt,name=migration_slots,json=migrationSlots,proto3" json:"migration_slots,omitempty"`
 	// In Capacity.versions, and only while a rollout limits the capacity.
-	Queue         *VersionQueue `protobuf:"bytes,5,opt,name=queue,proto3" json:"queue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Queue *VersionQueue `protobuf:"bytes,5,opt,name=queue,proto3" json:"queue,omitempty"`
+	// In Capacity.versions: spare_slots, if KV memory and the prefill backlog did not count.
+	LastResortSlots int64 `protobuf:"varint,180,opt,name=last_resort_slots,json=lastResortSlots,proto3" json:"last_resort_slots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VersionCapacity) Reset() {
@@ -241,6 +243,13 @@ func (x *VersionCapacity) GetQueue() *VersionQueue {
 		return x.Queue
 	}
 	return nil
+}
+
+func (x *VersionCapacity) GetLastResortSlots() int64 {
+	if x != nil {
+		return x.LastResortSlots
+	}
+	return 0
 }
 
 // VersionQueue lets a router send its oldest requests to a site whose requests wait less.
@@ -311,7 +320,7 @@ const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
 	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12'\n" +
 	"\x0frelayed_digests\x18\x06 \x03(\fR\x0erelayedDigests\x12(\n" +
-	"\x10is_about_to_stop\x18\xb4\x01 \x01(\bR\risAboutToStop\"\xc9\x01\n" +
+	"\x10is_about_to_stop\x18\xb4\x01 \x01(\bR\risAboutToStop\"\xf6\x01\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +
@@ -319,7 +328,8 @@ const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"idle_slots\x18\x03 \x01(\x03R\tidleSlots\x12'\n" +
 	"\x0fmigration_slots\x18\x04 \x01(\x03R\x0emigrationSlots\x125\n" +
-	"\x05queue\x18\x05 \x01(\v2\x1f.gulmora.router.v1.VersionQueueR\x05queue\"Z\n" +
+	"\x05queue\x18\x05 \x01(\v2\x1f.gulmora.router.v1.VersionQueueR\x05queue\x12+\n" +
+	"\x11last_resort_slots\x18\xb4\x01 \x01(\x03R\x0flastResortSlots\"Z\n" +
 	"\fVersionQueue\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x01 \x01(\x03R\tslotCount\x12+\n" +

@@ -48,9 +48,9 @@ func (m *monitor) run(ctx context.Context) {
 		case <-upstreamChecks:
 			m.clock.Tick(upstreamCheckInterval)
 			m.checkPeers(time.Now())
-			m.spillServer.announceOffer()
+			m.spillServer.announceOffer(0)
 		case <-m.scheduler.workersChanged:
-			m.spillServer.announceOffer()
+			m.spillServer.announceOffer(0)
 		case <-sweeps:
 			now := time.Now()
 			m.ejectSlowWorkers(now)

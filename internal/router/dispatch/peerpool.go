@@ -60,14 +60,14 @@ func (p *peerPool) hasVersion(digest core.Digest, now time.Time) bool {
 	})
 }
 
-// choosePeer returns a link that is about to carry request, or nil.
-func (p *peerPool) choosePeer(request *slotRequest) *upstream {
+// choosePeer returns a link that is about to carry request, to a peer with spare slots for purpose, or nil.
+func (p *peerPool) choosePeer(request *slotRequest, purpose spill.Purpose) *upstream {
 	if !request.mayUsePeer {
 		return nil
 	}
 	p.candidates, p.candidateOffers = p.candidates[:0], p.candidateOffers[:0]
 	for _, listed := range p.members {
-		spareSlotCount, _ := listed.path.GetSpareSlots(request.now, request.digest, request.purpose)
+		spareSlotCount, _ := listed.path.GetSpareSlots(request.now, request.digest, purpose)
 		if spareSlotCount <= 0 {
 			continue
 		}

@@ -142,7 +142,7 @@ func (s *scheduler) applyPeerCapacity(sender *upstream, capacity *routerv1.Capac
 	sender.spillLink.RecordCapacity(time.Now(), capacity)
 }
 
-// assignSlot prefers a healthy worker that is not saturated, then a peer, then any worker that can serve request, and then the queue of a peer or a relay.
+// assignSlot prefers a healthy worker that is not saturated, then a peer, then any worker that can serve request, a saturated peer, and then the queue of a peer or a relay.
 // It returns the zero attempt if there is none, or if a queued stream precedes position. Otherwise it dequeues entry.
 func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position waitqueue.Position) attempt {
 	if request.isMigration {
@@ -162,6 +162,9 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	chosen := s.choosePreferredLocked(request)
 	if chosen.upstream == nil && !chosen.isBusy {
 		chosen = s.workers.chooseLastResort(request)
+	}
+	if chosen.upstream == nil && request.purpose == spill.PurposeStart && !request.waitsForPrefill {
+		chosen = placement{upstream: s.peers.choosePeer(request, spill.PurposeLastResort)}
 	}
 	if chosen.upstream == nil && entry.IsQueued() {
 		chosen = placement{upstream: s.peers.chooseShorterQueue(request, request.now.Sub(position.StartedAt)), isTransfer: true}
@@ -192,7 +195,7 @@ func (s *scheduler) choosePreferredLocked(request *slotRequest) placement {
 	if chosen.upstream != nil && (!chosen.isSaturated || request.purpose != spill.PurposeStart) {
 		return chosen
 	}
-	if peer := s.peers.choosePeer(request); peer != nil {
+	if peer := s.peers.choosePeer(request, request.purpose); peer != nil {
 		return placement{upstream: peer}
 	}
 	return chosen
@@ -303,7 +306,7 @@ func (s *scheduler) sampleOffer() spill.Offer {
 			}
 		}
 	}
-	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Migration, offer.Idle} {
+	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Migration, offer.Idle, offer.LastResort} {
 		for digest := range spare {
 			if s.queue.IsSlotAwaited(digest) {
 				spare[digest] = 0

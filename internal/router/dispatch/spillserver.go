@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,15 +39,11 @@ const maxOfferAge = 10 * time.Millisecond
 type spillServer struct {
 	*services
 	sessions lockedSet[*spillSession]
-	// announced belongs to the caller of announceOffer.
-	announced spill.Offer
-	// recent is nil before the first sample.
-	recent atomic.Pointer[sampledOffer]
-}
 
-type sampledOffer struct {
-	spill.Offer
-	sampledAt time.Time
+	offerMutex sync.Mutex
+	// announced is the last offer that every peer got, and recent the sample of sampledAt, which is similar to it.
+	announced, recent spill.Offer
+	sampledAt         time.Time
 }
 
 func (s *spillServer) serveConnection(ctx context.Context, conn *transport.Conn) {
@@ -84,35 +79,28 @@ func sampleOffer(router *services) spill.Offer {
 	offer := router.scheduler.sampleOffer()
 	offer.IsAboutToStop = router.isAboutToStop.Load()
 	if _, err := router.lease.ListAdmissions(); err != nil {
-		offer.Start, offer.Idle, offer.Queues, offer.Relayed = nil, nil, nil, nil
+		offer.Start, offer.Idle, offer.LastResort, offer.Queues, offer.Relayed = nil, nil, nil, nil, nil
 	}
 	return offer
 }
 
-func (s *spillServer) refreshOffer() spill.Offer {
-	sampled := &sampledOffer{sampledAt: time.Now(), Offer: sampleOffer(s.services)}
-	s.recent.Store(sampled)
-	return sampled.Offer
-}
-
-func (s *spillServer) getRecentOffer() spill.Offer {
-	if recent := s.recent.Load(); recent != nil && time.Since(recent.sampledAt) < maxOfferAge {
-		return recent.Offer
+// announceOffer returns a sample that is younger than maxAge. It tells every peer of a large change, without waiting for its next probe.
+// Answers to probes use it too: a peer could otherwise keep a brief shortage, whose end no announcement would report, for a whole idle interval.
+func (s *spillServer) announceOffer(maxAge time.Duration) spill.Offer {
+	s.offerMutex.Lock()
+	defer s.offerMutex.Unlock()
+	if time.Since(s.sampledAt) < maxAge {
+		return s.recent
 	}
-	return s.refreshOffer()
-}
-
-// announceOffer tells every peer of a large change, without waiting for its next probe.
-func (s *spillServer) announceOffer() {
-	offer := s.refreshOffer()
-	if offer.IsSimilar(s.announced) {
-		return
+	s.recent, s.sampledAt = sampleOffer(s.services), time.Now()
+	if !s.recent.IsSimilar(s.announced) {
+		s.announced = s.recent
+		capacity := s.recent.EncodeCapacity()
+		for _, session := range s.sessions.listElements() {
+			session.link.SendState(capacity)
+		}
 	}
-	s.announced = offer
-	capacity := offer.EncodeCapacity()
-	for _, session := range s.sessions.listElements() {
-		session.link.SendState(capacity)
-	}
+	return s.recent
 }
 
 // waitForDelivery waits for large responses until ctx ends, and for spillLinger in any case.
@@ -179,7 +167,7 @@ func (s *spillSession) HandleState(encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode probe: %w", err)
 	}
-	capacity := s.server.getRecentOffer().EncodeCapacity()
+	capacity := s.server.announceOffer(maxOfferAge).EncodeCapacity()
 	capacity.AnswersProbe = true
 	s.mutex.Lock()
 	capacity.EvictedStreamIds, s.evictedIDs = s.evictedIDs, nil

@@ -221,9 +221,10 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 		reservedShare = 0
 	}
 	offer := spill.Offer{
-		Migration: spill.SpareSlots{},
-		Start:     p.countSpareSlots(now, viewPreemptible, reservedShare, true, listReady),
-		Idle:      p.countSpareSlots(now, viewIdle, 0, true, listReady),
+		Migration:  spill.SpareSlots{},
+		Start:      p.countSpareSlots(now, viewPreemptible, reservedShare, true, listReady),
+		LastResort: p.countSpareSlots(now, viewPreemptible, reservedShare, false, listReady),
+		Idle:       p.countSpareSlots(now, viewIdle, 0, true, listReady),
 		Resumption: p.countSpareSlots(now, viewPreemptible, 0, false, func(status workerStatus) []core.Digest {
 			return slices.Concat(status.readyDigests, status.drainingDigests)
 		}),
@@ -232,7 +233,8 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 		offer.Idle[digest] = min(offer.Idle[digest], slotCount)
 	}
 	for digest := range offer.Start {
-		offer.Start[digest] = max(offer.Start[digest]-int64(p.findLeadingDrain(digest).streamCount), 0)
+		claimedCount := int64(p.findLeadingDrain(digest).streamCount)
+		offer.Start[digest], offer.LastResort[digest] = max(offer.Start[digest]-claimedCount, 0), max(offer.LastResort[digest]-claimedCount, 0)
 		// Other sites' migrations get only what this site's drains do not need.
 		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, migrationBacklog, now)), 0))
 	}

@@ -20,6 +20,8 @@ const (
 	PurposeMigration
 	// PurposeLowPriority is any attempt that may use only idle slots.
 	PurposeLowPriority
+	// PurposeLastResort selects the offer for a start that has no other slot. It may wait in a saturated engine.
+	PurposeLastResort
 )
 
 // SpareSlots counts slots by version. A version with 0 is served, but full.
@@ -27,8 +29,8 @@ type SpareSlots map[core.Digest]int64
 
 // Offer is what a site can serve for other sites.
 type Offer struct {
-	// The versions of Migration are among those of Resumption, and those of Idle and Queues among those of Start.
-	Start, Resumption, Migration, Idle SpareSlots
+	// The versions of Migration are among those of Resumption, and those of Idle, LastResort and Queues among those of Start.
+	Start, Resumption, Migration, Idle, LastResort SpareSlots
 	// Queues is empty unless requests may transfer.
 	Queues map[core.Digest]QueueState
 	// Relayed is the versions that only other sites can serve.
@@ -42,7 +44,7 @@ func (o Offer) EncodeCapacity() *routerv1.Capacity {
 	capacity := &routerv1.Capacity{ClusterVersion: core.LatestClusterVersion, IsAboutToStop: o.IsAboutToStop}
 	for digest, slotCount := range o.Start {
 		capacity.Versions = append(capacity.Versions, &routerv1.VersionCapacity{
-			Digest: digest[:], SpareSlots: slotCount, IdleSlots: o.Idle[digest], Queue: o.Queues[digest].encodeQueue(),
+			Digest: digest[:], SpareSlots: slotCount, IdleSlots: o.Idle[digest], LastResortSlots: o.LastResort[digest], Queue: o.Queues[digest].encodeQueue(),
 		})
 	}
 	for digest, slotCount := range o.Resumption {
@@ -57,7 +59,7 @@ func (o Offer) EncodeCapacity() *routerv1.Capacity {
 // IsSimilar reports whether both offers have the same versions, with counts within a factor of 2.
 func (o Offer) IsSimilar(other Offer) bool {
 	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Migration.isSimilar(other.Migration) && o.Idle.isSimilar(other.Idle) &&
-		maps.Equal(o.Relayed, other.Relayed) && o.IsAboutToStop == other.IsAboutToStop
+		o.LastResort.isSimilar(other.LastResort) && maps.Equal(o.Relayed, other.Relayed) && o.IsAboutToStop == other.IsAboutToStop
 }
 
 func (s SpareSlots) isSimilar(other SpareSlots) bool {
@@ -83,6 +85,8 @@ func findOfferedSlots(capacity *routerv1.Capacity, digest core.Digest, purpose P
 	switch version := findOfferedVersion(capacity, digest, purpose); purpose {
 	case PurposeLowPriority:
 		return version.GetIdleSlots(), version != nil
+	case PurposeLastResort:
+		return version.GetLastResortSlots(), version != nil
 	case PurposeMigration:
 		return version.GetMigrationSlots(), version != nil
 	default:
