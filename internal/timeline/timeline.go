@@ -103,7 +103,7 @@ func (t *Timeline) listPeriods(events []eventlog.Event, subject string, until ti
 func Build(rollout *controlv1.Rollout, until time.Time, nodes []NodeEvents) Timeline {
 	t := Timeline{
 		ID: rollout.GetId(), Kind: controlapi.FormatEnum(rollout.GetKind()), Version: rollout.GetVersion(), State: controlapi.FormatEnum(rollout.GetState()),
-		StartedAt: getTime(rollout.GetStarted()), MissingNodes: map[core.NodeName]string{},
+		StartedAt: getTime(rollout.GetStarted()), Phases: []Phase{}, MissingNodes: map[core.NodeName]string{},
 	}
 	t.Committed, t.Ended = t.getActionOffset(rollout.GetCommitted()), t.getActionOffset(rollout.GetEnded())
 	settled := *cmp.Or(t.Ended, new(t.getOffset(until)))

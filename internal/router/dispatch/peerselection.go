@@ -64,7 +64,8 @@ func (s *peerSelection) replacePeer(member core.Member, now time.Time) (hasChang
 	return hasChanged
 }
 
-// checkPeers replaces each peer that is silent, congested or about to stop, or that offers no version because it has lost its lease or its workers.
+// checkPeers replaces each peer that seems frozen or is about to stop, or that offers no version because it has lost its lease or its workers.
+// A congested one stays: more links would only divide a saturated path, until they time out (journal/mesh-and-start.md).
 // It reports whether the selection must change. Until this router has had its lease for peerRecoveryDuration, only a failed link replaces a peer,
 // so that a starting fleet keeps few links.
 func (s *peerSelection) checkPeers(connected []*peer, hasLease bool, now time.Time) (hasChanged bool) {
@@ -77,7 +78,7 @@ func (s *peerSelection) checkPeers(connected []*peer, hasLease bool, now time.Ti
 		if index := slices.IndexFunc(connected, func(listed *peer) bool { return listed.member == member }); index >= 0 && connected[index].path.GetState(now) != spill.PathSilent {
 			path := &connected[index].path
 			known.answerDeadline = time.Time{}
-			isUsable = isStarting || path.GetState(now) == spill.PathOpen && (path.HasLastingOffer() || !known.siteHasWorkers)
+			isUsable = isStarting || !path.SeemsFrozen(now) && (path.HasLastingOffer() || !known.siteHasWorkers)
 		}
 		switch {
 		case !isUsable && (known.isReplaced || !isStarting && now.After(known.answerDeadline)):

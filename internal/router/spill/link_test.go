@@ -10,11 +10,14 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/routerv1"
 )
 
-type testConnection struct{ streamCount int }
+type testConnection struct {
+	streamCount int
+	silence     time.Duration
+}
 
-func (c *testConnection) CountStreams() int       { return c.streamCount }
-func (*testConnection) HasBacklog() bool          { return false }
-func (*testConnection) GetSilence() time.Duration { return 0 }
+func (c *testConnection) CountStreams() int         { return c.streamCount }
+func (*testConnection) HasBacklog() bool            { return false }
+func (c *testConnection) GetSilence() time.Duration { return c.silence }
 
 func TestProbesSlowDownAfterTheLastRequest(t *testing.T) {
 	const tickInterval = 100 * time.Millisecond
@@ -42,6 +45,29 @@ func TestProbesSlowDownAfterTheLastRequest(t *testing.T) {
 	require.Equal(t, 10, countProbes(time.Second, true), "while requests wait")
 	answer.EvictedStreamIds = []uint64{1}
 	require.Equal(t, 10, countProbes(time.Second, false), "while the peer drains a stream")
+}
+
+func TestCongestedPathDoesNotSeemFrozen(t *testing.T) {
+	const roundTrip, probeAge = 100 * time.Millisecond, 600 * time.Millisecond
+	for name, test := range map[string]struct {
+		queueingDelay, silence time.Duration
+		seemsFrozen            bool
+	}{
+		"sudden silence":             {silence: probeAge, seemsFrozen: true},
+		"late probe with heartbeats": {silence: roundTrip},
+		"silence after late answers": {queueingDelay: time.Second, silence: probeAge},
+	} {
+		now, connection := time.Unix(1000, 0), &testConnection{streamCount: 1, silence: test.silence}
+		var path Path[*testConnection]
+		link := path.AddLink(connection, 0, 2*time.Second, now)
+		for _, delay := range []time.Duration{roundTrip, roundTrip + test.queueingDelay} {
+			now = now.Add(delay)
+			link.RecordCapacity(now, &routerv1.Capacity{AnswersProbe: true})
+			link.startProbe(now)
+		}
+		require.Equal(t, PathCongested, path.GetState(now.Add(probeAge)), name)
+		require.Equal(t, test.seemsFrozen, path.SeemsFrozen(now.Add(probeAge)), name)
+	}
 }
 
 func TestEachPurposeHasItsOwnOffer(t *testing.T) {

@@ -20,6 +20,9 @@ import (
 // saturationHoldDuration is how long a path counts as saturated after all of its links were congested.
 const saturationHoldDuration = 4 * time.Second
 
+// lateHeartbeatDuration exceeds the interval of the heartbeats of a router that has streams.
+const lateHeartbeatDuration = 350 * time.Millisecond
+
 // PathState is the condition of all connections to one router.
 type PathState uint8
 
@@ -97,6 +100,13 @@ func (p *Path[C]) GetState(now time.Time) PathState {
 
 func (p *Path[C]) isSilent(now time.Time) bool {
 	return !slices.ContainsFunc(p.links, func(listed *Link[C]) bool { return listed.GetState(now) != LinkSilent })
+}
+
+// SeemsFrozen reports whether no link is open, and each has gone from prompt answers to missing a heartbeat. It precedes PathSilent by about a second.
+func (p *Path[C]) SeemsFrozen(now time.Time) bool {
+	return p.GetState(now) != PathOpen && !slices.ContainsFunc(p.links, func(listed *Link[C]) bool {
+		return listed.roundTrip > p.minRoundTrip+MaxQueueingDelay/2 || listed.Connection.GetSilence() < lateHeartbeatDuration
+	})
 }
 
 // isSaturated reports whether the path limits the rate. Otherwise a burst is queued, and opens
