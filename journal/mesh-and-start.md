@@ -23,13 +23,24 @@ A router now passes on every update of a suspect request that its workers relay,
 At first only a failed link replaced a peer, which needed no timer. That was wrong ([B620](bugs/B620-connected-peers-without-an-offer.md)). In these single runs, a site of 4 routers has no running worker, and spills 40 requests/s to
 the only other site, at a simulated round trip of 80 ms. Three of that site's 6 routers, which are all the peers of one source, have a fault for 14 s. The figures are failed requests of about 550.
 
-| Fault | 4536d6f7 | Failed links only | Also congestion and empty offers | Also an announced stop |
+| Fault | 4536d6f7 | Failed links only | Also congestion and empty offers | Now: an announced stop, and a sudden silence in place of congestion |
 | --- | --- | --- | --- | --- |
-| Crash | 0 | 0 | 0 | |
+| Crash | 0 | 0 | 0 | 1 |
 | Pause | 0 | 8 | 1 | 0 |
-| Silent loss of the network | 0 | 15 | 2 | |
+| Silent loss of the network | 0 | 15 | 2 | 1 |
 | Shutdown | 0 | 22 | 2 | 0 |
-| 20 kbit/s | 0 | 18 | 0 | |
+| 20 kbit/s | 0 | 18 | 0 | 0 |
+
+Replacing congested peers was a mistake. On a saturated path, more links each get less, time out and lose their requests. Here a site of 5 routers spills long prompts over two links of 3 Mbit/s,
+at simulated round trips of 150-250 ms. The figures are completed requests of about 1,600, on shared cores.
+
+| Rule | Runs | Completed |
+| --- | --- | --- |
+| 4536d6f7, which links to every router | 4 | 350-763 |
+| Failed links only | 3 | 961-1,009 |
+| Any congestion | 1 | 301 |
+| Congestion with a late heartbeat | 3 | 713-870 |
+| **The same, after prompt answers** | 3 | 914-985 |
 
 What remains is the four round trips to a replacement's first offer, of which the queue hides 190 ms. An idle third link would only move that to three simultaneous faults.
 A router judges offers only after 3 s with a lease of its own. Before that rule, the first epoch doubled the links for a moment.

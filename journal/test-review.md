@@ -367,3 +367,6 @@ A model that wrote none of them reviewed these changes.
 | The new `long-prompt-spill` got another load, and a limit of 15 s in place of 10 s. | It measures 8.6 s, and 30 s with streams as the only load. Its other traffic had lost its limit, and has it again. | Still separates both |
 | The tests of affinity keys, of the origin's write buffer and of a dead ephemeral worker are deleted. | Their code is replaced, and tests of the same behavior exist for the prefix index, the coded log and the replacement. | Justified |
 | Two tests of packing have more streams. | Drains now start earlier, and the assertions are the same. | Justified |
+
+That review changed one test itself. `TestLaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad` measured 74-81% in 25 runs, against its limit of 75%. Its prompts did not grow, so
+the worker of any earlier turn had as long a prefix as the last one, and counted as a miss. With growing histories it measures 91-94% in 20 runs, and its limit is 85%.

@@ -115,9 +115,12 @@ func TestLaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad(t *testing.T) {
 		east, random := fleet.addRouter("east"), rand.New(rand.NewPCG(1, 1))
 		lastWorkers, hitCount := map[int]*routertest.Worker{}, 0
 		var open []trackedStream
+		// Each turn adds to its history, so that the worker of the previous turn has the longest prefix.
+		histories := map[int]string{}
 		for turn := range turnCount {
 			conversation := random.IntN(conversationCount)
-			stream := fleet.startPrompt(east, "", newText(0, 3000), "hi", newText(conversation, 2000), fmt.Sprint(turn))
+			histories[conversation] += newText(turn, 500)
+			stream := fleet.startPrompt(east, "", newText(0, 3000), "hi", newText(conversation, 2000), histories[conversation])
 			stream.endPrefill()
 			if lastWorkers[conversation] == stream.Worker {
 				hitCount++
@@ -131,7 +134,7 @@ func TestLaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad(t *testing.T) {
 		for _, stream := range open {
 			stream.finish()
 		}
-		require.Greater(t, float64(hitCount)/float64(turnCount-len(lastWorkers)), 0.75)
+		require.Greater(t, float64(hitCount)/float64(turnCount-len(lastWorkers)), 0.85)
 	})
 }
 

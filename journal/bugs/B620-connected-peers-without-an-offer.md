@@ -5,7 +5,7 @@
 - **Tests:** `TestRouterReplacesPeersThatStayConnectedAndOfferNothing`, `TestRouterReplacesStoppingPeersWhileTheyStillServe`, `TestRouterReplacesFrozenPeersBeforeTheirLinksTimeOut` in `internal/router`
 - **Changelog:** none, because no release had the bug
 - **Upgrade step:** none
-- **Cost:** A router links to every router of a site that offers nothing, or whose links are all congested. `Capacity` has one more field.
+- **Cost:** A router links to every router of a site that offers nothing. `Capacity` has one more field.
 
 ## Symptom
 
@@ -17,7 +17,7 @@ Only a failed link or a drain replaced a peer. One that is stopping, has no leas
 
 ## Fix
 
-Every 100 ms a router replaces each peer that is congested, silent, late with its first answer, or without an offer. The replacement retires once the peer has been usable for 3 s.
+Every 100 ms a router replaces each peer that seems frozen, is late with its first answer, or has no offer. The replacement retires once the peer has been usable for 3 s.
 A stopping router says so at the beginning of its withdrawal delay, while it still serves.
 
 ## Verification
