@@ -326,6 +326,17 @@ func TestSiteMovesItsWorkersOnceTheirVersionHasNoCohort(t *testing.T) {
 	require.Equal(t, "v1", f.getAssignment(), "a rollback")
 }
 
+func TestWaveOfAReturningLeaderKeepsItsAssignments(t *testing.T) {
+	f := newFleet(t, 3)
+	f.hasControl = false
+	f.runFor(20 * time.Second)
+	f.commitWave(releasing, "s0-a", "s0-b")
+	require.Equal(t, "v1", f.getAssignment(), "the push precedes the first confirmed renewal")
+	f.hasControl = true
+	f.runFor(5 * time.Second)
+	require.Equal(t, "v1", f.getAssignment())
+}
+
 func TestPreloadedWorkersServeTheCurrentVersionOnlyDuringAnOutage(t *testing.T) {
 	f := newFleet(t, 3)
 	f.state.LogIndex, f.state.Target, f.state.Assignments = 30, &controlv1.Version{Name: "v2"}, map[string]string{"s0-worker": "v2"}

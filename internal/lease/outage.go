@@ -11,8 +11,12 @@ import (
 	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
-// outageThreshold is the silence of the control group, at a router and at a quorum of witnesses, that exceeds an election.
-const outageThreshold = 5 * time.Second
+const (
+	// outageThreshold is the silence of the control group, at a router and at a quorum of witnesses, that exceeds an election.
+	outageThreshold = 5 * time.Second
+	// waveConfirmationTimeout covers the renewal that follows a new wave. A returning leader pushes its wave before it confirms one.
+	waveConfirmationTimeout = 2 * time.Second
+)
 
 // outageState lets a site move its workers while no leader does. A worker refuses any other digest
 // than the admitted one, so an error here costs capacity and never a promise.
@@ -22,6 +26,9 @@ type outageState struct {
 	allowance clock.Deadline
 	// finishedWave is the latest wave whose cohorts this site has moved its workers for.
 	finishedWave waveID
+	// latestWave is left to a leader until waveConfirmation has passed.
+	latestWave       waveID
+	waveConfirmation clock.Deadline
 
 	// siteState is the result of GetSiteState for input.
 	siteState *controlv1.DesiredState
@@ -51,11 +58,14 @@ func (h *Holder) observeQuorum(now clock.Reading, round *witness.Round) {
 // It differs from GetDesiredState during an outage of the control group: a worker whose version has no cohort left,
 // or none yet, is assigned the current one. A returning leader does not move a worker back to a version that a wave has left.
 func (h *Holder) GetSiteState(now clock.Reading) *controlv1.DesiredState {
+	if h.outage.latestWave != h.lease.wave {
+		h.outage.latestWave, h.outage.waveConfirmation = h.lease.wave, clock.Deadline{Start: now, Duration: waveConfirmationTimeout}
+	}
 	if h.desired.GetEpoch() == 0 || h.outage.contact == controlv1.ControlContact_CONTROL_CONTACT_UNSPECIFIED || h.desired.GetFencing() == nil {
 		return h.desired
 	}
 	isLost := h.outage.contact == controlv1.ControlContact_CONTROL_CONTACT_LOST
-	if isLost && (h.lease.moving.IsEmpty() || h.lease.isReleasing() || h.lease.getPreviousRemaining(now) == 0) {
+	if isLost && h.outage.waveConfirmation.HasPassed(now) && (h.lease.moving.IsEmpty() || h.lease.isReleasing() || h.lease.getPreviousRemaining(now) == 0) {
 		h.outage.finishedWave = h.lease.wave
 	}
 	if input := (siteStateInput{h.desired, h.outage.contact, h.outage.finishedWave == h.lease.wave}); input != h.outage.input {
