@@ -125,6 +125,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B318](B318-reordered-first-grant.md) | A router whose first grant arrives after a newer state answers a revoked key with `no_lease` | fixed |
 | [B390](B390-removed-node-keeps-its-certificate.md) | A removed node's certificate stays valid | fixed |
 | [B391](B391-reclaimed-spot-workers-stay-registered.md) | Reclaimed spot workers stay registered, and stall a rollback | fixed |
+| [B650](B650-expiry-undoes-a-removal.md) | The expiry of a certificate undoes a removal | fixed |
+| [B651](B651-restart-takes-a-dead-workers-entry.md) | A restarted worker takes a dead worker's entry | open |
+| [B652](B652-moved-witnesses-are-unreachable.md) | Witnesses that move during a control outage are unreachable | fixed |
 
 ## Rollouts
 
@@ -288,6 +291,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B621](B621-quarantine-from-a-site-without-workers.md) | A quarantine from a site without workers reaches two routers of each other site | fixed |
 | [B560](B560-backlog-refuses-spilled-requests.md) | A site whose engines have a backlog refuses other sites' requests beside free slots | fixed |
 | [B630](B630-low-priority-fills-kv-memory.md) | Low priority fills the KV memory, and other requests spill and wait | fixed |
+| [B631](B631-returning-leaders-wave-drains-every-worker.md) | The wave of a returning leader drains every worker at once | fixed |
 
 ## Engines and workers
 

@@ -69,7 +69,14 @@ func TestServerThatListensOnEveryAddressIsRefused(t *testing.T) {
 }
 
 func TestSecondPortOnEveryAddressIsRefusedOrReported(t *testing.T) {
-	_, err := newTestEngine(t, mockserver.GetCommand("--second-host=0.0.0.0", "--derive-port")...).Load(t.Context(), stageMockModel(t, "a"))
+	var err error
+	// The mock cannot bind its derived port while another test's lab has it. Each start draws another port.
+	for range 10 {
+		_, err = newTestEngine(t, mockserver.GetCommand("--second-host=0.0.0.0", "--derive-port")...).Load(t.Context(), stageMockModel(t, "a"))
+		if err == nil || !strings.Contains(err.Error(), "address already in use") {
+			break
+		}
+	}
 	require.ErrorContains(t, err, "other machines reach it without authentication")
 	for host, isReported := range map[string]bool{"0.0.0.0": true, "127.0.0.1": false} {
 		var log strings.Builder
