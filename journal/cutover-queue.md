@@ -96,3 +96,22 @@ Drains and half-empty old workers add about 1.5 s to the swap. The rest was not 
 | `waves-at-90` refused 5 requests | A reference that was selected at no load left 98% utilization, for 30 s and then a start. | It returns after 3 s of such a load, unless a cutover explains that. Requests were still refused during its start ([B500](bugs/B500-load-outruns-a-returning-reference.md)). |
 
 B58, B204 and B250 stay open, and their files have the arithmetic. B47's remaining case is a choice.
+
+## Alternating runs
+
+fb1c0ab2 and 4536d6f7 ran the same scenario alternately, with 140 s of load and simulated engines and round trips. Each fleet had 8 cores of a quiet 32-core AMD EPYC VM, and a p99 send delay of at most 2 ms.
+No request failed, and no promise was broken. Cells have the rollback, the median and p99 first token, and the arrival of the last request that waited over 1 s, in seconds.
+
+| Build | Run | 65% | 85% |
+| --- | --- | --- | --- |
+| 4536d6f7 | 1 | 9.15; 0.14; 2.45; 21.3 | 7.87; 3.05; 8.38; 39.4 |
+| | 2 | 9.97; 0.11; 1.01; 20.0 | 10.24; 2.36; 7.74; 44.3 |
+| | 3 | 9.18; 0.13; 1.79; 19.5 | 8.73; 2.55; 7.74; 37.8 |
+| fb1c0ab2 | 1 | 6.62; 0.11; 0.49; none | 5.82; 3.87; 5.75; 47.6 |
+| | 2 | 6.23; 0.16; 0.91; 14.1 | 6.12; 3.79; 5.64; 45.9 |
+| | 3 | 7.10; 0.13; 0.61; 15.3 | 6.67; 3.65; 5.75; 46.6 |
+
+One rollback missed 7 s, and every queue at 85% missed 35 s. By the timeline, the last router's queue ended after 7.0, 15.5 and 16.2 s at 65%, and after 49.8, 47.7 and 49.1 s at 85%.
+
+**For the same traffic, the median and the queue at 85% are worse than 4536d6f7's.** It has no reference engines, so its 36 serving workers are at 80%. At a true 85%, its one run had a median of 4.1 s and a queue of 52 s,
+and workers refused 44% of its attempts.

@@ -78,3 +78,40 @@ So the worker that would fetch the manifest for its site now does that when a ve
 The whole scenario was not rerun for this. A rollout with `--push` gains nothing, and at full scale the gain is a round trip.
 
 Passing the manifest from site to site was not built: three rounds of 0.22 s and a round trip take as long as the 1.1 s for which ten copies occupy the two links.
+
+## Alternating runs
+
+fb1c0ab2 and 4536d6f7 ran alternately on 16 cores of a quiet 32-core AMD EPYC VM, while [two smaller fleets](cutover-queue.md#alternating-runs) used the other 16. Both had fb1c0ab2's `main-job.yaml` with simulated starts of 30 s,
+the first release at 30 s, and its rollback 92 s after it. The leader was in an origin's site in every run with a report. Those runs failed no request and broke no promise.
+
+| Build | Run | Release, s | Its median and p99 first token, until 20 s after it | Rollback, s | Its median and p99 first token, until 2 s after it | Probes that waited over 2 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4536d6f7 | 1 | 93.28 | 0.11; 1.09 | 8.18 | 0.25; 1.25 | 0 |
+| | 2 | 94.14 | 0.11; 0.91 | 7.83 | 0.30; 1.33 | 0 |
+| | 3 | 93.38 | 0.11; 0.83 | 8.16 | 0.23; 1.18 | 0 |
+| fb1c0ab2 | 1 | About 57 | | About 7 | | |
+| | 2 | 56.28 | 0.12; 1.68 | 7.37 | 0.73; 2.09 | 3 |
+| | 3 | 56.29 | 0.12; 2.09 | 7.30 | 0.37; 1.75 | 5 |
+
+- **Run 1 of fb1c0ab2 has no report.** It also had the urgent fix, 5 s into which a timeout of 405 s interrupted it. Its times are from the progress lines, and nothing checked its history. The other runs left the fix out.
+- **The timeout assumed 4536d6f7's setup,** which takes about 130 s. fb1c0ab2's takes about 170 s. The cause was not isolated.
+- **First tokens are slower than 4536d6f7's.** Two reference workers raise the utilization from 65% to 67%; whether that explains all of it was not tested.
+- **Traffic ended 2 s after the rollback,** so these runs do not show the end of its queue, or its last swaps.
+
+The timelines of runs 2 and 3, in seconds from the rollout's start in the control plane. Cells have when half, 90% and all of the workers had finished.
+
+| Phase | Release, run 2 | Release, run 3 | Rollback, run 2 | Rollback, run 3 |
+| --- | --- | --- | --- | --- |
+| Transfer | 48.5; 49.1; 49.1 | 48.7; 49.1; 49.2 | | |
+| Turn | 57.2; 108.8; 143.3 | 57.2; 109.9; 140.9 | 0.4; 9.4; 10.5 | 6.6; 15.6; 18.0 |
+| Drain | 60.2; 109.8; 143.3 | 60.0; 111.0; 140.9 | 3.5; 11.3; 12.6 | 9.6; 17.3; 19.4 |
+| Load | 64.3; 113.8; 147.4 | 64.0; 115.0; 144.9 | 7.6; 15.4; 16.6 | 13.0; 17.3; 18.5 |
+| Workers that finished a load | 58 | 58 | 36 | 40 |
+| Median drain; median load | 1.6; 4.1 | 2.0; 4.1 | 2.4; 4.1 | 2.4; 4.1 |
+| Confirmed | 19.2 | 18.6 | | |
+| Committed; active | 55.5; 55.8 | 55.3; 55.7 | 6.4; 6.8 | 6.3; 6.6 |
+| A router had a queue | 49.3-67.8 | 49.7-73.2 | From 0.6 | From 0.6 |
+
+The last drains were last because they waited for their turn: the planner drains the workers that the new version does not need later. The median drain and the swap, 6.5 s together, account for the rollback's commit.
+
+An earlier alternating comparison had 6 sites of 8 workers with 40 slots, 118 requests/s and 60 s starts, on 18 cores. A release took 55.7-56.3 s at 14234647, and 121.2-122.2 s at 4536d6f7.
