@@ -78,3 +78,17 @@ An earlier one, or none, would let a failing disk's bytes serve. fs-verity would
 | Mapping the checkpoint | About 0.15 CPU-s/GB (calculated), for 2 GB of page tables at 1 TB. |
 | AVX-512 kernels | The quiet machine cannot measure them. |
 | Direct or parallel writes of one file | A version on the disk is written at up to about 2 GB/s, which is below the fastest NVMe drives. |
+
+## Alternating runs
+
+`gulmora lab bench fine-tune fix` ran alternately on a quiet 32-core AMD EPYC VM, with the emulated link and disks. The first run of each build exceeded a timeout of 75 s for the whole command, and printed nothing.
+The others took 69-77 s with their cleanup, so that timeout was too short. Cells have the seconds for 8 GB, and extrapolated to 140 GB.
+
+| Build | Run | Fine-tune | Urgent fix | CPU-s/GB of the fine-tune: operator, origin, worker |
+| --- | --- | --- | --- | --- |
+| 2f6c0630 | 2 | 9.69; 173 | 3.42; 56 | 3.16, 6.49, 5.11 |
+| | 3 | 5.13; 86 | 3.50; 57 | 3.31, 5.10, 3.86 |
+| 03e79a91 | 2 | 4.69; 61 | 2.61; 35 | 4.26, 5.97, 3.33 |
+| | 3 | 4.67; 60 | 2.50; 34 | 4.31, 5.98, 3.30 |
+
+Three earlier runs of a build between those two, not alternating, gave 58, 58 and 69 s for the fine-tune, and 39-42 s for the fix. The fix's extrapolation now equals its target of 35 s, so it has no margin.

@@ -113,5 +113,3 @@ The timelines of runs 2 and 3, in seconds from the rollout's start in the contro
 | A router had a queue | 49.3-67.8 | 49.7-73.2 | From 0.6 | From 0.6 |
 
 The last drains were last because they waited for their turn: the planner drains the workers that the new version does not need later. The median drain and the swap, 6.5 s together, account for the rollback's commit.
-
-An earlier alternating comparison had 6 sites of 8 workers with 40 slots, 118 requests/s and 60 s starts, on 18 cores. A release took 55.7-56.3 s at 14234647, and 121.2-122.2 s at 4536d6f7.
