@@ -75,3 +75,13 @@ The time is until a new fleet has rolled out a small version. Engines start at o
 | 12 x 5 x 10 | 8 | Not within 80 s | 22.2, 17.4, 14.4 s |
 | 12 x 5 x 10 | 4 | Not within 80 s | **Not within 80 s** |
 | 30 x 5 x 10 | 20 | Not within 80 s | **Not within 80 s** |
+
+At e6566876, which also replaces peers that offer nothing ([B620](bugs/B620-connected-peers-without-an-offer.md)), the first fleet took 59.8, 38.5 and 31.1 s, and 4536d6f7 again did not start within 60 s.
+The VM waited 305-550 s for its host's processors in each of those runs, so they do not show whether that change costs time. **30 x 5 x 10 did not start within 60 s on 24 cores either.**
+
+## What remains
+
+The failure at 30 sites is not diagnosed. Its cores were about 70% busy, by subtracting the other fleets from the VM's total. Two suspects are untested:
+
+- The lab gives each of 457 nodes one thread, also the leader of 300 routers.
+- A router whose renewals are late asks all 30 witnesses, which is up to 9,000 further handshakes. A starved fleet of 30 x 1 x 1 logged such extensions, and started in 39 s on 2 cores.
