@@ -113,3 +113,8 @@ The timelines of runs 2 and 3, in seconds from the rollout's start in the contro
 | A router had a queue | 49.3-67.8 | 49.7-73.2 | From 0.6 | From 0.6 |
 
 The last drains were last because they waited for their turn: the planner drains the workers that the new version does not need later. The median drain and the swap, 6.5 s together, account for the rollback's commit.
+
+## 17 s swaps, and a lost reference
+
+On five saturated cores, with a quarter of the bytes and 200 ms tokens, the 17 s case took 76.9, 21.8 and 36.8 s, and the release that loses a reference 116.8 s, with repeated elections.
+On 10-11 idle cores at e6566876, unscaled but with 60 s starts, they took 69.1, 20.0 and 34.7 s, and 56.6 s. The 4 s case took 56.2, 6.9 and 29.6 s. Each is one run, and the last two figures are within 2% of their targets.
