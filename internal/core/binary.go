@@ -30,7 +30,7 @@ const (
 // CheckBinarySupported returns the refusal of node, unless this binary works with one whose highest cluster version is clusterVersion.
 func CheckBinarySupported(node NodeName, clusterVersion uint32) error {
 	if clusterVersion < OldestClusterVersion {
-		return fmt.Errorf("%s runs a binary below cluster version %d, which this release refuses: upgrade the fleet to release 4536d6f7 first, or all its nodes together",
+		return fmt.Errorf("%s runs a binary below cluster version %d, which this binary refuses: upgrade the fleet to gulmora v0.5.0 first, or all its nodes together",
 			node, OldestClusterVersion)
 	}
 	return nil

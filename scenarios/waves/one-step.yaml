@@ -1,4 +1,4 @@
-# One resident version at 37% utilization. It has only keys that commit 23dfd9f also reads.
+# One resident version at 37% utilization. It has only keys that v0.2.0 also reads.
 format_version: 1
 topology: {site_count: 3, workers: 8, routers: 1, slots: 50, controls: 3, settings: {worker: {engine: {fake: {token_interval: 50ms}}}}}
 model: {size: 2MB, chunk_size: 1MB, load_delay: 30s, resident_version_limit: 1}

@@ -20,6 +20,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state/goldenlog"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/released"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1/consensusv1connect"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -189,7 +190,7 @@ func (g *controlGroup) runEveryCommand(clusterVersion uint32, suffix string) {
 
 func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 	t.Parallel()
-	g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version5Commit), 2))
+	g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, released.Version5), 2))
 	// The first voter in name order wins the election after a leader's failure.
 	slices.SortFunc(g.members, func(a, b core.Member) int { return cmp.Compare(a.Name, b.Name) })
 	earlierLeader, followers := string(g.members[0].Name), g.members[1:]
@@ -214,12 +215,12 @@ func TestEveryCommandHasOneResultInAMixedGroup(t *testing.T) {
 	g.WaitUntilServing("west-router-2", g.LoadCluster().APIKey)
 }
 
-// The log has entries of 23dfd9f and d2754fa, and one member's snapshot has them as 141606f misapplies them.
+// The log has entries of v0.2.0 and v0.3.0, and one member's snapshot has them as v0.4.0 misapplies them.
 func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
 	t.Parallel()
-	version3, version4 := deploymenttest.BuildRelease(t, deploymenttest.Version3Commit), deploymenttest.BuildRelease(t, deploymenttest.Version4Commit)
-	version5 := deploymenttest.BuildRelease(t, deploymenttest.Version5Commit)
-	g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version2Commit), 2))
+	version3, version4 := deploymenttest.BuildRelease(t, released.Version3), deploymenttest.BuildRelease(t, released.Version4)
+	version5 := deploymenttest.BuildRelease(t, released.Version5)
+	g := newControlGroup(deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, released.Version2), 2))
 	requireRefusal := func(member core.Member, command string) {
 		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(g.executeThrough(member, command)), command)
 	}
@@ -242,7 +243,7 @@ func TestRefusedCommandsStayRefusedThroughEveryRelease(t *testing.T) {
 	g.RunScript("gulmora rollout start v1 --stage-only")
 	requireRefusal(misapplying, "pause_rollout {}")
 	g.RunScript("gulmora rollout promote")
-	require.NotNil(t, g.readState(t, misapplying).GetDesiredState().GetRegistry().GetAccess(), "141606f has applied the refused commands")
+	require.NotNil(t, g.readState(t, misapplying).GetDesiredState().GetRegistry().GetAccess(), "v0.4.0 has applied the refused commands")
 
 	// The whole fleet restarts with the working tree, and the raise follows the last start, so that member does not lead it.
 	g.RunScript(fmt.Sprintf(`for node in $(ls machines); do ssh "$node" sudo systemctl disable --now gulmora@any & done; wait

@@ -7,17 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/released"
 	"github.com/gulmora/gulmora/test/deployment/deploymenttest"
 )
 
 func TestStateOfEarlierClusterVersionsOpens(t *testing.T) {
 	t.Parallel()
-	for index, commit := range []string{
-		deploymenttest.Version1Commit, deploymenttest.Version2Commit, deploymenttest.Version3Commit, deploymenttest.Version4Commit, deploymenttest.Version5Commit,
-	} {
-		t.Run(commit, func(t *testing.T) {
+	for _, binary := range released.Binaries {
+		t.Run(binary.Tag, func(t *testing.T) {
 			t.Parallel()
-			f := storedFleet{UpgradedFleet: deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, commit), 2), hasRevocations: index >= 2}
+			f := storedFleet{UpgradedFleet: deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, binary), 2), hasRevocations: binary.ClusterVersion >= core.ClusterVersion3}
 			f.writeData()
 			f.restartTogether()
 			f.checkHistory()

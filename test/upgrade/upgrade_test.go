@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/released"
 	"github.com/gulmora/gulmora/test/deployment/deploymenttest"
 )
 
@@ -23,7 +24,7 @@ func rollOutAndBack(f *deploymenttest.UpgradedFleet) {
 
 func TestUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
-	release := deploymenttest.BuildRelease(t, deploymenttest.Version5Commit)
+	release := deploymenttest.BuildRelease(t, released.Version5)
 	for _, residentVersionLimit := range []int{2, 1} {
 		t.Run(fmt.Sprint("resident_version_limit=", residentVersionLimit), func(t *testing.T) {
 			t.Parallel()
@@ -99,12 +100,12 @@ func upgradeControlNodes(f *deploymenttest.UpgradedFleet) {
 
 func TestFleetOfClusterVersion4IsRefusedAndKeepsServing(t *testing.T) {
 	t.Parallel()
-	f := deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version4Commit), 2)
+	f := deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, released.Version4), 2)
 	output := f.RunScript(`gulmora init fleet/provisioned.yaml --dir fleet
 		ssh north-control sudo systemctl disable --now gulmora@control
 		deploy/install-node fleet north-control
 		until gulmora quorum status 2>&1 | grep 'below cluster version'; do sleep 0.2; done`)
-	require.Contains(t, output, "east-control runs a binary below cluster version 5, which this release refuses: upgrade the fleet to release 4536d6f7 first")
+	require.Contains(t, output, "east-control runs a binary below cluster version 5, which this binary refuses: upgrade the fleet to gulmora v0.5.0 first")
 	f.RunWithRelease("gulmora rollout undo")
 	f.WaitUntilServing("west-router-2", f.LoadCluster().APIKey)
 }
@@ -112,7 +113,7 @@ func TestFleetOfClusterVersion4IsRefusedAndKeepsServing(t *testing.T) {
 // An autoscaler's image can have the earlier binary long after the control nodes are upgraded.
 func TestWorkerOfThePreviousReleaseJoinsUnderARevokedName(t *testing.T) {
 	t.Parallel()
-	f := deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, deploymenttest.Version5Commit), 2)
+	f := deploymenttest.InstallRelease(t, deploymenttest.BuildRelease(t, released.Version5), 2)
 	f.RunScript(`gulmora init fleet/provisioned.yaml --dir fleet
 		for node in $(ls fleet/nodes | grep -e -control -e east-router); do deploy/update-node fleet "$node"; done
 		until gulmora status --json | grep -q '^  "cluster_version": 6'; do sleep 0.2; done

@@ -203,7 +203,7 @@ func TestOverrideWaitsUntilRoutersHaveCheckedTheRefusingLeader(t *testing.T) {
 func TestUnfinishedRecoveryYieldsAlthoughAnEarlierReleaseRelaysIt(t *testing.T) {
 	cluster := overrideBehindPartition(t, "command")
 	generation := cluster.getStatus("c").Generation
-	// A node of 141606f joins any later generation, and marks its messages neither as relayed nor as recovering.
+	// A node of v0.4.0 joins any later generation, and marks its messages neither as relayed nor as recovering.
 	require.NoError(t, cluster.replicas["a"].Step(Message{From: "b", Generation: generation, Poll: &consensusv1.Poll{}}))
 	require.NotEqual(t, generation, cluster.getStatus("a").Generation)
 }

@@ -9,14 +9,14 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// followsVersion3Rules reports whether the entry must have the result that it has in release d2754fa, which logs
-// a command first and refuses it when it applies. Below cluster version 4, release 141606f lacks the checks of
+// followsVersion3Rules reports whether the entry must have the result that it has in v0.3.0, which logs
+// a command first and refuses it when it applies. Below cluster version 4, v0.4.0 lacks the checks of
 // this file, and has confirmed its own entries without them. Only it gives those entries a leader ID.
 func (t transition) followsVersion3Rules() bool {
 	return t.leaderID == 0 && t.GetClusterVersion() < core.ClusterVersion4
 }
 
-// clearVersion4Fields removes the fields that would change the result of command, and that d2754fa ignores.
+// clearVersion4Fields removes the fields that would change the result of command, and that v0.3.0 ignores.
 func clearVersion4Fields(command *controlv1.Command) {
 	if register := command.GetRegisterNode(); register.GetMember() != nil {
 		register.Leave, register.Member.Ephemeral = false, false
@@ -26,7 +26,7 @@ func clearVersion4Fields(command *controlv1.Command) {
 	}
 }
 
-// checkVersion3Command returns why d2754fa refuses command although 141606f may accept it, or nil.
+// checkVersion3Command returns why v0.3.0 refuses command although v0.4.0 may accept it, or nil.
 func (s *State) checkVersion3Command(command *controlv1.Command) error {
 	switch command.GetOperation().(type) {
 	case *controlv1.Command_PauseRollout, *controlv1.Command_ResumeRollout:
@@ -58,14 +58,14 @@ func (s *State) isRestartedAtVersion3(router string) bool {
 	return false
 }
 
-// isRefusedByVersion3 reports whether d2754fa denied a grant to a router of cluster version 2,
+// isRefusedByVersion3 reports whether v0.3.0 denied a grant to a router of cluster version 2,
 // which has no cohorts and accepts revoked API keys. Later leaders do not log such a renewal.
 func (t transition) isRefusedByVersion3(renewal *controlv1.Renewal) bool {
 	return t.followsVersion3Rules() && renewal.GetClusterVersion() < core.ClusterVersion3 &&
 		(controlapi.AreCohortsSplit(t.desired) || len(t.GetAccess().GetApiKeys().GetRevokedSha256()) > 0)
 }
 
-// checkVersion3Split returns why d2754fa refuses commit for its deferred cohorts, or nil.
+// checkVersion3Split returns why v0.3.0 refuses commit for its deferred cohorts, or nil.
 func (t transition) checkVersion3Split(commit *controlv1.Commit) error {
 	if !t.followsVersion3Rules() || core.DecodeCohortSet(commit.GetDeferredCohorts()).IsEmpty() {
 		return nil
@@ -73,7 +73,7 @@ func (t transition) checkVersion3Split(commit *controlv1.Commit) error {
 	return t.RequireRouterVersion(core.ClusterVersion3, "a rollout in waves")
 }
 
-// isExemptInVersion1 reports whether a recovery of release 764dad2 did not wait for router.
+// isExemptInVersion1 reports whether a recovery of v0.1.0 did not wait for router.
 func (t transition) isExemptInVersion1(router string) bool {
 	return t.isVersion1 && controlapi.IsDrained(t.desired.GetRegistry(), controlapi.FindMember(t.desired.GetRegistry(), router))
 }
@@ -87,7 +87,7 @@ func (t transition) preload(preload *controlv1.Preload) error {
 	return nil
 }
 
-// clearRefusedPauses repairs a snapshot in which 141606f applied a pause that its leader refused.
+// clearRefusedPauses repairs a snapshot in which v0.4.0 applied a pause that its leader refused.
 func clearRefusedPauses(snapshot *controlv1.Snapshot) {
 	if snapshot.GetStateMachineVersion() < core.ClusterVersion4 {
 		for _, rollout := range snapshot.GetRollouts() {

@@ -22,7 +22,7 @@ type machine struct {
 	*state.State
 	t     testing.TB
 	index uint64
-	// leaderID is that of each entry. Below cluster version 4, it selects the rules of release 141606f.
+	// leaderID is that of each entry. Below cluster version 4, it selects the rules of v0.4.0.
 	leaderID uint64
 }
 

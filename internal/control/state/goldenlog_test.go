@@ -8,15 +8,16 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/control/state/goldenlog"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/released"
 )
 
 // A failure means that members of two releases would diverge. Make the change depend on the latest cluster version.
 func TestEntriesOfReleasedClusterVersionsKeepTheirResults(t *testing.T) {
-	require.Equal(t, core.LatestClusterVersion-1, goldenlog.Releases[len(goldenlog.Releases)-1].ClusterVersion, "record the golden log of the previous cluster version")
-	for _, release := range goldenlog.Releases {
-		t.Run(release.Commit, func(t *testing.T) {
+	require.Equal(t, core.LatestClusterVersion-1, released.Binaries[len(released.Binaries)-1].ClusterVersion, "record the golden log of the previous cluster version")
+	for _, binary := range released.Binaries {
+		t.Run(binary.Tag, func(t *testing.T) {
 			t.Parallel()
-			steps, err := goldenlog.ReadFile("testdata/" + release.Commit + ".log.gz")
+			steps, err := goldenlog.ReadFile("testdata/" + binary.Tag + ".log.gz")
 			require.NoError(t, err)
 			require.NotEmpty(t, steps)
 			var machine *state.State
@@ -28,12 +29,12 @@ func TestEntriesOfReleasedClusterVersionsKeepTheirResults(t *testing.T) {
 				}
 				result, err := goldenlog.ApplyStep(machine, step)
 				require.NoError(t, err)
-				checksum, err := release.ComputeChecksum(result)
+				checksum, err := goldenlog.Release(binary).ComputeChecksum(result)
 				require.NoError(t, err)
 				if checksum != step.Checksum {
 					entry, _ := state.DecodeEntry(step.Entry)
-					t.Fatalf("at cluster version %d, entry %d has another result than in the release: %v\n`go run ./internal/control/state/goldenlog/record -commit %s` prints both states",
-						machine.GetClusterVersion(), step.Index, entry, release.Commit)
+					t.Fatalf("at cluster version %d, entry %d has another result than in the release: %v\n`go run ./internal/control/state/goldenlog/record -tag %s` prints both states",
+						machine.GetClusterVersion(), step.Index, entry, binary.Tag)
 				}
 			}
 		})

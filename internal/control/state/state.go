@@ -39,7 +39,7 @@ type transition struct {
 	action *controlv1.Action
 	// leaderID is 0 for a change that no leader proposed, and as followsVersion3Rules describes.
 	leaderID uint64
-	// isVersion1 means that release 764dad2 proposed the entry.
+	// isVersion1 means that v0.1.0 proposed the entry.
 	isVersion1 bool
 }
 

@@ -29,7 +29,7 @@ type Entry struct {
 	StateMachineVersion uint32 `protobuf:"varint,1,opt,name=state_machine_version,json=stateMachineVersion,proto3" json:"state_machine_version,omitempty"`
 	// The operator of a command, otherwise the leader.
 	Action *Action `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
-	// Branch.leader_id of the proposer. Below cluster version 4 only release 141606f sets it, which selects that release's rules.
+	// Branch.leader_id of the proposer. Below cluster version 4 only v0.4.0 sets it, which selects that binary's rules.
 	LeaderId uint64 `protobuf:"fixed64,70,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//

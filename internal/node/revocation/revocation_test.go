@@ -70,7 +70,7 @@ func TestRevocationOutlastsAFailedWriteAndARestartAndReturnsToAnOlderRegistry(t 
 	})
 }
 
-// Releases up to 141606f store no authority beside the revocations.
+// Binaries up to v0.4.0 store no authority beside the revocations.
 func TestRevocationsWithoutAnAuthorityHoldOnlyIfTheyAreNewerThanIt(t *testing.T) {
 	authority, err := pki.CreateAuthority(t.TempDir())
 	require.NoError(t, err)

@@ -12,25 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/released"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 )
 
-// The last commits with these cluster versions.
-const (
-	Version1Commit = "764dad2"
-	Version2Commit = "23dfd9f"
-	Version3Commit = "d2754fa"
-	Version4Commit = "141606f"
-	Version5Commit = "4536d6f"
-)
-
-// BuildRelease returns a checkout of commit, with its binary in bin/.
-func BuildRelease(t *testing.T, commit string) string {
+// BuildRelease returns a checkout of the commit of binary, with the program in bin/.
+func BuildRelease(t *testing.T, binary released.Binary) string {
 	directory := t.TempDir()
-	script := fmt.Sprintf("git -C ../.. archive %s | tar -x -C %q && go -C %[2]q list -deps ./cmd/gulmora", commit, directory)
+	script := fmt.Sprintf("git -C ../.. archive %s | tar -x -C %q && go -C %[2]q list -deps ./cmd/gulmora", binary.Commit, directory)
 	if output, err := exec.CommandContext(t.Context(), "bash", "-o", "pipefail", "-c", script).CombinedOutput(); err != nil {
-		t.Skipf("commit %s or its modules are unavailable: %v\n%s", commit, err, output)
+		t.Skipf("the commit of %s or its modules are unavailable: %v\n%s", binary.Tag, err, output)
 	}
 	output, err := exec.CommandContext(t.Context(), "go", "-C", directory, "build", "-trimpath", "-ldflags=-s", "-o", "bin/", "./cmd/gulmora").CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -15,17 +15,12 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/released"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// Release is a released commit, and the highest cluster version that it supports.
-type Release struct {
-	Commit         string
-	ClusterVersion uint32
-}
-
-// Releases has the last commit of each earlier cluster version.
-var Releases = []Release{{"764dad2", 1}, {"23dfd9f", 2}, {"d2754fa", 3}, {"141606f", 4}, {"4536d6f", 5}}
+// Release is the released binary whose results a log holds.
+type Release released.Binary
 
 // Step installs Snapshot if it has one, and otherwise applies Entry.
 type Step struct {

@@ -96,7 +96,7 @@ func TestReferenceOnVLLM(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 		require.True(t, f.reference.CanSwapDefaults(), "the reference has the scope of a serving engine")
-		require.Regexp(t, `^vLLM [^,]*, PyTorch [^,]*, cpu$`, actual, "the bans that 4536d6f7 stored have this platform")
+		require.Regexp(t, `^vLLM [^,]*, PyTorch [^,]*, cpu$`, actual, "the bans that v0.5.0 stored have this platform")
 	})
 	t.Run("a healthy swap equals it", func(t *testing.T) {
 		describeAnswers(t, f.loaded)

@@ -22,6 +22,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/control/state/goldenlog"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/released"
 )
 
 const (
@@ -33,27 +34,27 @@ const (
 var oracleSource []byte
 
 func main() {
-	commit := flag.String("commit", "", "a commit of goldenlog.Releases")
+	tag := flag.String("tag", "", "a tag of released.Binaries, such as v0.5.0")
 	historyCount := flag.Int("histories", 40, "the number of independent histories")
 	outputDirectory := flag.String("output", "internal/control/state/testdata", "the directory of the log")
 	flag.Parse()
-	if err := recordRelease(*commit, *historyCount, *outputDirectory); err != nil {
+	if err := recordRelease(*tag, *historyCount, *outputDirectory); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func recordRelease(commit string, historyCount int, outputDirectory string) error {
-	index := slices.IndexFunc(goldenlog.Releases, func(release goldenlog.Release) bool { return release.Commit == commit })
+func recordRelease(tag string, historyCount int, outputDirectory string) error {
+	index := slices.IndexFunc(released.Binaries, func(binary released.Binary) bool { return binary.Tag == tag })
 	if index < 0 {
-		return fmt.Errorf("commit is %q, expected one of %v", commit, goldenlog.Releases)
+		return fmt.Errorf("tag is %q, expected that of one of %v", tag, released.Binaries)
 	}
 	checkout, err := os.MkdirTemp("", "goldenlog")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(checkout)
-	r := &recorder{release: goldenlog.Releases[index]}
+	r := &recorder{release: goldenlog.Release(released.Binaries[index])}
 	if err := r.startOracle(checkout); err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func recordRelease(commit string, historyCount int, outputDirectory string) erro
 			return fmt.Errorf("history %d: %w", seed, err)
 		}
 	}
-	return goldenlog.WriteFile(filepath.Join(outputDirectory, commit+".log.gz"), r.steps)
+	return goldenlog.WriteFile(filepath.Join(outputDirectory, tag+".log.gz"), r.steps)
 }
 
 // recorder sends each step to the oracle, which is a process with the release's state machine.
@@ -83,7 +84,7 @@ func (r *recorder) startOracle(checkout string) error {
 		`git archive "$0" | tar -x -C "$1" && cd "$1" && mkdir oracle && cat > oracle/main.go && go build -trimpath -o bin/ ./oracle`, r.release.Commit, checkout)
 	build.Stdin, build.Stderr = bytes.NewReader(bytes.Replace(oracleSource, []byte("STATE_PACKAGE"), []byte(statePackage), 1)), os.Stderr
 	if err := build.Run(); err != nil {
-		return fmt.Errorf("build the oracle of %s: %w", r.release.Commit, err)
+		return fmt.Errorf("build the oracle of %s: %w", r.release.Tag, err)
 	}
 	oracle := exec.Command(filepath.Join(checkout, "bin/oracle"))
 	oracle.Stderr = os.Stderr
