@@ -16,6 +16,17 @@ A changed pod address or an expired token gave a crash loop. Routers could not j
 | Register the site's intended size | An autoscaler changes it without telling any pod. |
 | **A worker that enters the gate replaces a dead one** | Chosen. It needs no timer, and the total does not fall. Its cost is that a worker which dies and is never replaced needs `node remove`. |
 
+The first rule paired a new worker with any dead one, so a rolling update consumed the dead entries ([B651](bugs/B651-restart-takes-a-dead-workers-entry.md)).
+A death, a clean stop and a new worker are either an update with one pod pending, or a replacement and a scale-down. No rule can tell them apart from those events.
+
+| Option | Verdict |
+| --- | --- |
+| A clean stop leaves a vacancy, which is filled first | After a scale-down by 50, the next 50 dead workers would stay registered. |
+| Vacancies expire | The timer must outlast an image pull and an engine start, and the same happens within it. |
+| Vacancies of at most the dead workers' slots | With one dead worker and six updated at once, the second successor takes the dead entry. |
+| Read the Deployment's replicas from the Kubernetes API | Exact, and it would also cover a replacement that is ready before its predecessor dies. But it is a second rule for one orchestrator, and a credential in each pod. |
+| **A new worker succeeds the latest loss** | Chosen. A scale-down keeps only the workers that were already dead, which errs toward a visible stall. |
+
 The entry that completes the join only marks the dead worker as `leaving`. Removing it there would need a sure judgement at that instant, but a new pod can be ready before
 the 10 s that one takes, and a removal closes the links of a worker that is alive after all. A marked worker that runs clears the mark within 2 s, and one that does not is removed by the existing rule.
 

@@ -1,12 +1,11 @@
 # B651: A restarted worker takes a dead worker's entry
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a test on real processes
-- **Tests:** `TestRestartOfAnEphemeralWorkerKeepsADeadOneInTheGate` in `test/access` (expected failure)
-- **Changelog:** none
+- **Tests:** `TestRestartOfAnEphemeralWorkerKeepsADeadOneInTheGate` and `TestDeadEphemeralWorkerIsReplacedAfterAScaleDown` in `test/access`
+- **Changelog:** none, because no release has the bug
 - **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** Any ephemeral worker that becomes ready takes the entry of a dead one, also after a clean restart, so a rolling update of a site with dead workers lowers the total of its 70% gate.
+- **Cost:** A worker that dies just before a scale-down, and whose replacement is ready only after it, stays in the gate until `node remove` or a scale-up.
 
 ## Symptom
 
@@ -14,13 +13,13 @@ A site had three ephemeral workers of 16 slots. One was killed, and another was 
 
 ## Cause
 
-The leader pairs each worker that enters the gate with a dead one ([kubernetes.md](../kubernetes.md)). It cannot tell a dead pod's replacement from that of a pod that has left.
-The opposite order is wrong too: a replacement that is ready before its predecessor dies leaves a dead entry, which needs `node remove`.
+The leader paired each worker that entered the gate with a dead one ([kubernetes.md](../kubernetes.md)), also if it was the successor of one that had stopped cleanly.
 
 ## Fix
 
-None yet. A clean departure could leave a vacancy that the next worker fills first, but after a scale-down such vacancies would keep dead workers registered, and stall rollouts.
+A worker that enters the gate succeeds the site's latest loss, whether that is a death or a clean stop. Only the leader's memory has the clean stops, so a change of leader
+can still lower the total, by the workers that are between their stop and their successor's start.
 
 ## Verification
 
-The test compares the site's registered slots before the two stops and after the start.
+The first test failed before the fix. The second fails if a clean stop always comes first.

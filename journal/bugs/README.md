@@ -126,7 +126,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B390](B390-removed-node-keeps-its-certificate.md) | A removed node's certificate stays valid | fixed |
 | [B391](B391-reclaimed-spot-workers-stay-registered.md) | Reclaimed spot workers stay registered, and stall a rollback | fixed |
 | [B650](B650-expiry-undoes-a-removal.md) | The expiry of a certificate undoes a removal | fixed |
-| [B651](B651-restart-takes-a-dead-workers-entry.md) | A restarted worker takes a dead worker's entry | open |
+| [B651](B651-restart-takes-a-dead-workers-entry.md) | A restarted worker takes a dead worker's entry | fixed |
 | [B652](B652-moved-witnesses-are-unreachable.md) | Witnesses that move during a control outage are unreachable | fixed |
 
 ## Rollouts

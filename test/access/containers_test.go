@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/topology"
@@ -190,7 +189,7 @@ func TestExpiredCertificateUndoesNoRemovalAndNoRotation(t *testing.T) {
 func TestRestartOfAnEphemeralWorkerKeepsADeadOneInTheGate(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1)
-	token, addresses, expectedSlots := f.createToken("1h"), nodetest.ReserveAddresses(t, 3), f.getFirstSiteSlots()+16
+	token, addresses, expectedSlots := f.createToken("1h"), nodetest.ReserveAddresses(t, 4), f.getFirstSiteSlots()+16
 	killed, stopped := f.startEphemeralWorker(token, "killed", addresses[0], 8), f.startEphemeralWorker(token, "stopped", addresses[1], 8)
 	f.waitUntil(func(collect *assert.CollectT) { assert.Equal(collect, expectedSlots, f.getFirstSiteSlots()) })
 	require.NoError(t, killed.Kill())
@@ -198,11 +197,29 @@ func TestRestartOfAnEphemeralWorkerKeepsADeadOneInTheGate(t *testing.T) {
 	f.waitForNode(`killed .*unreachable`)
 	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), "stopped") })
 	f.startEphemeralWorker(token, "successor", addresses[2], 8)
-	for deadline := time.Now().Add(5 * time.Second); f.getFirstSiteSlots() != expectedSlots && time.Now().Before(deadline); {
-		time.Sleep(200 * time.Millisecond)
-	}
-	slotCount := f.getFirstSiteSlots()
-	expectedfailure.Run(t, "B651", func(t require.TestingT) { require.Equal(t, expectedSlots, slotCount) })
+	f.waitUntil(func(collect *assert.CollectT) { assert.Equal(collect, expectedSlots, f.getFirstSiteSlots()) })
+	require.NotContains(t, f.run("node list"), "leaving")
+
+	f.startEphemeralWorker(token, "replacement", addresses[3], 8)
+	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), "killed") })
+	require.Equal(t, expectedSlots, f.getFirstSiteSlots())
+}
+
+func TestDeadEphemeralWorkerIsReplacedAfterAScaleDown(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1)
+	token, addresses, expectedSlots := f.createToken("1h"), nodetest.ReserveAddresses(t, 3), f.getFirstSiteSlots()+8
+	killed, stopped := f.startEphemeralWorker(token, "killed", addresses[0], 8), f.startEphemeralWorker(token, "stopped", addresses[1], 8)
+	f.waitUntil(func(collect *assert.CollectT) { assert.Equal(collect, expectedSlots+8, f.getFirstSiteSlots()) })
+	require.NoError(t, stopped.Signal(syscall.SIGTERM))
+	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), "stopped") })
+	time.Sleep(4 * time.Second) // A death within 3 s of a clean stop counts as the earlier loss.
+	require.NoError(t, killed.Kill())
+	f.waitForNode(`killed .*unreachable`)
+
+	f.startEphemeralWorker(token, "replacement", addresses[2], 8)
+	f.waitUntil(func(collect *assert.CollectT) { assert.NotContains(collect, f.run("node list"), "killed") })
+	require.Equal(t, expectedSlots, f.getFirstSiteSlots())
 }
 
 func TestWitnessesThatMoveDuringAControlOutageKeepExtendingLeases(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 type identityTracker struct {
 	absences   map[string]absence
 	duplicates map[string]duplicate
+	// departures has the ephemeral workers that stopped cleanly, and that no other has succeeded.
+	departures map[string]loss
 }
 
 // absence is a period in which every check found no sign of a worker.
@@ -72,6 +74,7 @@ func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registr
 		reply(findEntry(), err)
 		return
 	}
+	c.leader.trackDeparture(register, findEntry())
 	c.Execute(request, func(_ *controlv1.ExecuteResponse, err error) { reply(findEntry(), err) })
 }
 
@@ -169,5 +172,5 @@ func (t identityTracker) getDuplicateAddress(name string, now clock.Instant) str
 }
 
 func newIdentityTracker() identityTracker {
-	return identityTracker{absences: map[string]absence{}, duplicates: map[string]duplicate{}}
+	return identityTracker{absences: map[string]absence{}, duplicates: map[string]duplicate{}, departures: map[string]loss{}}
 }

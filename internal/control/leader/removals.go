@@ -19,39 +19,6 @@ func (s step) proposeRevocations() {
 	}
 }
 
-// listReplacedWorkers returns, for each ephemeral worker of joiningNames, the largest ephemeral worker of its site
-// that is in the gate, has no more slots, and is in no router's report. So a site's total in the gate does not fall.
-func (s step) listReplacedWorkers(joiningNames []string) (names []string) {
-	if s.state.GetClusterVersion() < core.ClusterVersion6 {
-		return nil
-	}
-	for _, name := range joiningNames {
-		joining := controlapi.FindMember(s.getRegistry(), name)
-		if !joining.GetEphemeral() || joining.GetLeaving() {
-			continue
-		}
-		var replaced *controlv1.Member
-		reported := s.indexReportedWorkers(joining.GetSite(), s.now)
-		for _, worker := range s.getRegistry().GetMembers() {
-			isDead := worker.GetSite() == joining.GetSite() && reported != nil && !reported[worker.GetName()]
-			if isDead && s.awaitsReplacement(worker) && worker.GetSlots() <= joining.GetSlots() && worker.GetSlots() > replaced.GetSlots() && !slices.Contains(names, worker.GetName()) {
-				replaced = worker
-			}
-		}
-		if replaced != nil {
-			names = append(names, replaced.GetName())
-		}
-	}
-	return names
-}
-
-// awaitsReplacement reports whether worker is ephemeral, and would stay registered after its death until another enters the gate.
-// Before the first epoch no worker is joining, so none would replace it.
-func (l *leader) awaitsReplacement(worker *controlv1.Member) bool {
-	return worker.GetEphemeral() && !worker.GetJoining() && !worker.GetLeaving() &&
-		l.state.GetDesiredState().GetEpoch() > 0 && l.state.GetClusterVersion() >= core.ClusterVersion6
-}
-
 // ListAbsentWorkers returns the ephemeral workers that need no replacement, and that the running routers
 // of their sites have not reported for replacementDelay. The caller repeats it within maxAbsenceCheckGap.
 func (c *Coordinator) ListAbsentWorkers() (workers []*controlv1.Member) {
@@ -73,6 +40,7 @@ func (c *Coordinator) ListAbsentWorkers() (workers []*controlv1.Member) {
 			workers = append(workers, worker)
 		}
 	}
+	l.identities.forgetDepartures(now)
 	return workers
 }
 
