@@ -1,6 +1,3 @@
-// Package origin implements the origin role: it accepts pushes, stores every
-// registered version, and seeds them. An origin that lacks a registered version,
-// or has a corrupt block of one, fetches it through the relay.
 package origin
 
 import (

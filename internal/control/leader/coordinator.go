@@ -1,15 +1,3 @@
-// Package leader is a control node's logic around the state machine of
-// package state. It makes the decisions that depend on time: grants, expiries,
-// the fence, commits, activation and stalls. It has no I/O and no goroutines,
-// and reads time only from the injected clock.
-//
-// The caller must:
-//
-//  1. Give the Coordinator to package consensus as its Application.
-//  2. Call every method on the goroutine that consensus uses.
-//  3. Let Advance run after Renew and Execute, which only queue their requests.
-//  4. Not block in a reply callback or in Options.OnChange.
-//  5. Poll ListRevocationSources, without which no recovery ends.
 package leader
 
 import (

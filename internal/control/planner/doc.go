@@ -60,4 +60,32 @@
 //
 // Large cohorts move whenever they fit. Small ones move in a shuffled order, because a
 // choice by measured demand would underestimate the chosen ones.
+//
+// # Limits
+//
+// The queue's limit is 85% of the routers' rollout queue timeout, and falls to 60% between about 400 and 60 open
+// streams. If the routers' timeouts are under about 6 s, a plan allows up to 2.5 s more for each reload. If a reload
+// takes under 20 s, the last wave may have a delay of 60% of Policy.MaxDelay. A rollback takes the fastest plan within
+// the queue's limit.
+//
+// During a bake or a pause, Incoming takes at most half of the workers unless its own clients need more. A lone worker
+// reloads if its requests can wait for that, or after a minute without any. A rollout that stalls repeatedly on its
+// load waits up to 4 minutes, or one reload, between attempts.
+//
+// After three failed loads without a success, in the fleet or in a site, all but one worker return to Outgoing. That
+// one retries, as does another every 4 minutes, or from every 30 s if none could be spared.
+//
+// A rollback needs no trial in sites that have served its version, and --urgent needs one worker of the fleet. With
+// --accept-shedding and no idle worker, or if Outgoing hangs, only the sites in which a worker is loading are awaited.
+//
+// The open requests of a bad Outgoing look like load, so half of the routers must see one of these before the plan
+// ignores them:
+//
+//   - Most clients have no output for 10 s. The plan then accepts shedding.
+//   - It is 2.5 times slower than its predecessor, and fills every slot. Half of the workers reload at once: in a
+//     rollback, or once 10% of the requests are refused.
+//   - Its tokens are 2.5 times slower, and it has slots left. A rollback that would stall reloads the workers that the
+//     faster version needs.
+//
+// A rollback also accepts shedding while 10% of the requests are refused for lack of slots.
 package planner

@@ -1,9 +1,3 @@
-// Package simulation runs the production control plane in virtual time: the
-// Replica of package consensus, the Coordinator with its state machine, and the
-// routers' lease Holder. It models the network, disks, clocks, workers and the
-// operator, injects faults, and checks the invariants of [Invariant].
-//
-// A run is a pure function of its seed. docs/simulation.md describes its use.
 package simulation
 
 import (

@@ -1,13 +1,3 @@
-// Package state is the control group's replicated state machine: the registry,
-// leases, the commit gate, cutovers and recovery. It has no I/O and no clock,
-// so the same entries give the same state on every member.
-//
-// Decisions that depend on time, such as an expiry or a scheduled activation,
-// are made by package leader and arrive here as entries.
-//
-// Binaries of different releases apply the same log, so the effect of an entry of
-// a released cluster version never changes, and neither does that of any function
-// that Apply calls. A new rule depends on State.GetClusterVersion.
 package state
 
 import (

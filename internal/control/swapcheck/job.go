@@ -1,15 +1,3 @@
-// Package swapcheck is the job that writes the reference table, which says what the engines of each
-// scope must compute for each version. controlapi.JudgeLoad is the predicate that reads it.
-//
-// Each load of a version is a vote for its fingerprint. Fresh starts and reference engines are independent
-// loads, and a swap counts only beside one of them. If the votes cannot confirm a swapped engine, or if they
-// disagree, the job orders fresh starts. It also selects the workers that run reference engines.
-//
-// The job has no I/O. It remembers only timers, so a new leader continues from the table and the workers' reports.
-// The caller must:
-//
-//  1. Call Job.ComputeUpdate periodically, with the reports of every reachable worker.
-//  2. Propose the result, unless an earlier one is still pending.
 package swapcheck
 
 import (

@@ -1,8 +1,3 @@
-// Package integrity finds the signs of an incomplete or ambiguous copy of a model. An engine
-// can load such a model and serve wrong output. Files of unknown formats are opaque, and always pass.
-//
-// A defect is certain, such as a truncated file. A suspicion is a guess from what other models
-// look like, so it may stop a push, but never a stored version.
 package integrity
 
 import (

@@ -1,32 +1,3 @@
-// Package store keeps model versions on a node's disk:
-//
-//	DATA_DIR/versions/DIGEST/manifest
-//	DATA_DIR/versions/DIGEST/files/...
-//	DATA_DIR/versions/DIGEST/coded-BASE_DIGEST/SEGMENT
-//	DATA_DIR/versions/DIGEST/memory -> /dev/shm/...
-//
-// Blocks are verified and then written in place into the files that an engine
-// loads. Nothing on disk records which blocks are present: Open rehashes the
-// files, so no crash, power loss or restored backup can make the store claim a
-// block that it does not have. The manifest's format version also covers this
-// layout.
-//
-// After Store.EnableMemory, a new version's blocks go to a memory copy instead, from
-// which a background loop writes them to the disk. If memory runs out or is
-// damaged, the version continues on the disk. After Store.EnableCodedLogs, coded
-// blocks go to a log, and from there to the files once the version is complete.
-//
-// A caller stages a version in this order:
-//
-//  1. Store.RemoveExcept frees the space of versions that are not needed.
-//  2. Store.Stage checks the space. It starts to reserve it, and to share or copy
-//     the blocks that other local versions have.
-//  3. Version.WriteBlock stores each block that is neither verified nor pending.
-//     Version.ReadPieces and fsync run concurrently with these writes.
-//  4. Version.WaitComplete returns when an engine can load the version, and
-//     Version.WaitDurable when it survives a power loss.
-//
-// A block that is later found corrupt becomes missing, which repeats step 3.
 package store
 
 import (

@@ -1,5 +1,3 @@
-// Package nodetest creates in-process nodes for tests: in memory and in virtual time
-// (RunInMemory), or on loopback sockets and in real time (NewFleet).
 package nodetest
 
 import (

@@ -1,8 +1,3 @@
-// Package rolling restarts a fleet's workers with a new binary or new settings, as
-// many at once as the load allows. The workers report what they run, so repeating an
-// update resumes it. Only an EphemeralTracker keeps state.
-//
-// The scheduler decides and does no I/O. Run feeds it the fleet's status, and runs its commands.
 package rolling
 
 import (

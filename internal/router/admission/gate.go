@@ -1,16 +1,3 @@
-// Package admission decides which new work a router takes on when its processors are short.
-//
-// Go's scheduler has no priorities, so whatever becomes runnable delays lease renewals, worker
-// links and open streams. New work therefore runs in turns. After each quantum of turns, a Gate
-// waits until the network is polled and every other runnable goroutine has run. The excess so
-// waits in the Gate, where its delay is measured, and not in the scheduler.
-//
-// The caller's duties, in order:
-//
-//  1. Call Admit before it spends anything on a request or a connection.
-//  2. Wait for a body between BeginReceive and EndReceive, and then call Readmit.
-//  3. Call TakeTurn before computing, and end the turn before waiting for the client.
-//  4. Pace each refusal, so that refusing takes only a share of the processors.
 package admission
 
 import (

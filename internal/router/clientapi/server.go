@@ -1,8 +1,3 @@
-// Package clientapi serves the OpenAI-compatible API over HTTP/1.1 and HTTP/2.
-//
-// One handler serves both versions. For a completion it takes over the response
-// and returns, so that tokens go straight to the socket and an open stream holds
-// no HTTP buffers. Packages http1server and http2server run the connections.
 package clientapi
 
 import (

@@ -116,4 +116,23 @@
 //   - A suspect waits for isolation, youngest first: for an engine on which no other suspect would reach the age of its own crash
 //     at the same time. Streams resume at once after their first crash. trialWaitTimeout bounds all waits but those for stalls.
 //   - The worker tells whether a crash has one likely cause. Otherwise it quarantines no request, and its suspects wait longer for isolation.
+//
+// A suspect's other copies wait for up to 30 s, and its retry waits for up to 20 s for isolation, or 25 s after an
+// ambiguous second crash. A stall counts as a hang once the engine restarts, or stays silent for 20 s after its
+// requests were canceled. A sender is refused if two of its bodies were quarantined within 10 min, and their share of
+// the engines is over twice its share of the router's requests.
+//
+// # Draining workers
+//
+// A worker that drains a version waits only for requests that make progress:
+//
+//   - A stream without a first token restarts elsewhere after 5 s, or at once if a rollout waits for the worker and a
+//     slot is free.
+//   - A silent request is treated as if its worker were lost after Config.TokenTimeout. On a rolled-back version that
+//     takes 5 s, or until an unstreamed request is overdue.
+//   - So is a resumable stream whose router has fallen 0.5 s behind, if a rollout waits only for such streams.
+//
+// A request is overdue after twice the router's longest such wait of the last 5-10 min, or twice the time that its size
+// needs. On any worker, an overdue request whose client has moved to another version restarts there after 15 s, or 5 s
+// after a rollback.
 package dispatch

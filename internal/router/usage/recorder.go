@@ -1,5 +1,3 @@
-// Package usage accounts for a router's client requests: one record for each in
-// a log, Prometheus metrics, and the recent rates that the leader receives.
 package usage
 
 import (

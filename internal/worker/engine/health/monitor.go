@@ -1,6 +1,3 @@
-// Package health judges an engine by the progress of its requests. Engines' own
-// health checks do not: vLLM's passes while it hangs, and SGLang's blocks during
-// a long prefill.
 package health
 
 import (

@@ -1,7 +1,3 @@
-// Package openai runs an OpenAI-compatible server as a child process for each loaded
-// version. Separate processes keep one version's weights and KV cache out of
-// another's responses, and let old streams finish during a cutover. A drained
-// vLLM can swap to another version of its profile, and vLLM and SGLang can sleep.
 package openai
 
 import (

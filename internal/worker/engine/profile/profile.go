@@ -1,5 +1,3 @@
-// Package profile identifies everything that an engine reads at its start, except
-// the weights' values. An engine can swap between versions of equal profiles.
 package profile
 
 import (
