@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmora/gulmora/internal/cli/cliutil"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/node/launch"
 	"github.com/gulmora/gulmora/internal/provision"
@@ -21,6 +22,7 @@ func newJoinCommand() *cobra.Command {
 	var options provision.JoinOptions
 	var tokenPath, settingsPath string
 	var skipStart bool
+	var region core.RegionName
 	command := &cobra.Command{
 		Use:   "join --token-file FILE",
 		Short: "Join a fleet as a worker or a router, and run that node",
@@ -40,6 +42,9 @@ waits about 10 s to confirm that the worker is gone, and takes its entry.`,
 			}
 			if command.Flags().Changed("slots") && options.Machine.SlotCount <= 0 {
 				return cliutil.NewUsageError("--slots is %d, expected a positive value", options.Machine.SlotCount)
+			}
+			if command.Flags().Changed("region") {
+				options.Region = &region
 			}
 			if settingsPath != "" {
 				options.Settings = &provision.JoinSettings{}
@@ -79,6 +84,7 @@ waits about 10 s to confirm that the worker is gone, and takes its entry.`,
 	flags.StringVar((*string)(&machine.Name), "name", "", "the node's name (default the host name)")
 	flags.StringVar(&machine.Address, "address", "", "`host:port` at which other nodes reach it (default the host name and port "+provision.DefaultNodePort+")")
 	flags.StringVar(&machine.ClientListen, "client-listen", "", "`host:port` of a router's client API")
+	flags.TextVar(&region, "region", region, "`name` of the region of a router's site, or \"\" for none (default the earlier one, or the token's)")
 	flags.IntVar(&machine.SlotCount, "slots", 0, fmt.Sprintf("a worker's stream slots (default those of its settings, or %d)", launch.DefaultConfig().Worker.SlotCount))
 	flags.BoolVar(&skipStart, "no-start", false, "exit after the join, for a service manager to start the node")
 	flags.BoolVar(&options.IsEphemeral, "ephemeral", false, "a worker that leaves the registry when it stops cleanly or is replaced, and returns at each start")

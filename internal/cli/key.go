@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -44,9 +45,12 @@ func newKeyCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Create an API key and print its secret, which is not stored",
-		Example: "  gulmora key create mobile-app --rate 500 --client-ids\n  gulmora key create batch --priority low --max-streams 2000",
+		Example: "  gulmora key create mobile-app --rate 500 --client-ids\n  gulmora key create batch --priority low --max-streams 2000\n  gulmora key create bank --region eu",
 		Args:    cobra.ExactArgs(1),
-		PreRunE: func(*cobra.Command, []string) error {
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("region") && options.Region == "" {
+				return cliutil.NewUsageError("--region is empty, expected the region of a site")
+			}
 			if options.Burst > 0 && options.RequestsPerSecond == 0 {
 				return cliutil.NewUsageError("--burst %d limits nothing without --rate", options.Burst)
 			}
@@ -68,6 +72,7 @@ func newKeyCreateCommand() *cobra.Command {
 	command.Flags().IntVar(&options.Burst, "burst", 0, "requests that may arrive at once (default one second at --rate)")
 	command.Flags().TextVar(&options.Priority, "priority", core.PriorityNormal, "`level` under overload: low, normal or high; low uses only idle capacity")
 	command.Flags().IntVar(&options.MaxStreamCount, "max-streams", 0, "limit on open requests at each router (default unlimited)")
+	command.Flags().TextVar(&options.Region, "region", core.RegionName(""), "`name` of the only region whose sites process the key's requests (default any site)")
 	command.Flags().BoolVar(&options.ClientIDs, "client-ids", false, "require each request to name its end user, in Gulmora-Client-Id or the body's safety_identifier or user")
 	return command
 }
@@ -104,10 +109,10 @@ func newKeyListCommand() *cobra.Command {
 				for _, key := range keys {
 					rows = append(rows, []string{
 						key.Name, key.SHA256.Short(), formatLimit(key.RequestsPerSecond), strconv.FormatBool(key.ClientIDs),
-						key.Priority.String(), formatLimit(float64(key.MaxStreamCount)),
+						key.Priority.String(), formatLimit(float64(key.MaxStreamCount)), string(cmp.Or(key.Region, "any")),
 					})
 				}
-				return cliutil.PrintTable(output, []string{"NAME", "SHA256", "REQUESTS/S", "CLIENT IDS", "PRIORITY", "MAX STREAMS"}, rows)
+				return cliutil.PrintTable(output, []string{"NAME", "SHA256", "REQUESTS/S", "CLIENT IDS", "PRIORITY", "MAX STREAMS", "REGION"}, rows)
 			})
 		}),
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -150,7 +151,21 @@ func printRolloutAndSites(output io.Writer, status *controlv1.Status) error {
 	for _, site := range status.Sites {
 		rows = append(rows, formatSiteRow(site))
 	}
-	return cliutil.PrintTable(output, []string{"SITE", "STATE", "EPOCH", "LEASES", "WORKERS", "STAGED", "VERIFIED", "SERVING", "STREAMS", "LOAD"}, rows)
+	header := []string{"SITE", "STATE", "EPOCH", "LEASES", "WORKERS", "STAGED", "VERIFIED", "SERVING", "STREAMS", "LOAD"}
+	if slices.ContainsFunc(status.Sites, func(site *controlv1.SiteStatus) bool { return formatRegion(site) != "" }) {
+		header = append(header, "REGION")
+		for index, site := range status.Sites {
+			rows[index] = append(rows[index], cmp.Or(formatRegion(site), "none"))
+		}
+	}
+	return cliutil.PrintTable(output, header, rows)
+}
+
+func formatRegion(site *controlv1.SiteStatus) string {
+	if len(site.ConflictingRegions) > 0 {
+		return "none (its routers have " + strings.Join(site.ConflictingRegions, " and ") + ")"
+	}
+	return site.Region
 }
 
 func formatSiteRow(site *controlv1.SiteStatus) []string {

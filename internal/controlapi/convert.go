@@ -23,6 +23,7 @@ func EncodeMembers(members []core.Member) []*controlv1.Member {
 			Site:    string(member.Site),
 			Address: member.Address,
 			Slots:   int64(member.SlotCount),
+			Region:  string(member.Region),
 		}
 	}
 	return messages
@@ -36,6 +37,7 @@ func DecodeMember(member *controlv1.Member) core.Member {
 		Site:      core.SiteName(member.GetSite()),
 		Address:   member.GetAddress(),
 		SlotCount: int(member.GetSlots()),
+		Region:    core.RegionName(member.GetRegion()),
 	}
 }
 

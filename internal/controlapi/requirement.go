@@ -25,8 +25,12 @@ func GetRequirement(command *controlv1.Command) Requirement {
 		return Requirement{ClusterVersion: core.ClusterVersion6, Feature: "a rollout during its upload"}
 	case options.GetWithdrawSites() || command.GetUndoRollout().GetOptions().GetWithdrawSites() || command.GetPromoteRollout().GetWithdrawSites():
 		return Requirement{ClusterVersion: core.ClusterVersion6, Feature: "--withdraw-sites"}
+	case slices.ContainsFunc(ListCommandKeys(command), HasRegion):
+		return Requirement{ClusterVersion: core.ClusterVersion6, Feature: "a key with a region", IncludesRouters: true}
 	case command.GetAddNodes().GetAreRecorded():
 		return Requirement{ClusterVersion: core.ClusterVersion5, Feature: "the restore of recorded workers"}
+	case HasRegion(register.GetMember()) || slices.ContainsFunc(command.GetAddNodes().GetMembers(), HasRegion):
+		return Requirement{ClusterVersion: core.ClusterVersion6, Feature: "a router with a region"}
 	case len(command.GetRemoveNodes().GetUnregisteredNames()) > 0:
 		return Requirement{ClusterVersion: core.ClusterVersion5, Feature: "the removal of an unregistered node"}
 	case command.GetRemoveVersion().GetDigest() != nil:

@@ -28,6 +28,29 @@ func (n NodeName) GetCredentialName() string { return NodeCredentialPrefix + str
 // SiteName identifies a site within the fleet.
 type SiteName string
 
+// RegionName identifies the sites that may process the requests of some API keys. The empty name is no region.
+type RegionName string
+
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
+func (r *RegionName) UnmarshalText(text []byte) error {
+	*r = RegionName(strings.ToLower(string(text)))
+	return r.Validate()
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r RegionName) MarshalText() ([]byte, error) { return []byte(r), nil }
+
+// Validate accepts the empty name.
+func (r RegionName) Validate() error {
+	if err := ValidateName(r); err != nil && r != "" {
+		return fmt.Errorf("region: %w", err)
+	}
+	return nil
+}
+
+// Permits reports whether a request that is restricted to r may reach a site of siteRegion.
+func (r RegionName) Permits(siteRegion RegionName) bool { return r == "" || r == siteRegion }
+
 // VersionName is the operator's immutable name for a manifest digest.
 type VersionName string
 
@@ -97,6 +120,8 @@ type Member struct {
 	Address string `json:"address" yaml:"address"`
 	// SlotCount is a worker's registered stream slots, and 0 for other roles.
 	SlotCount int `json:"slots,omitempty" yaml:"slots,omitempty"`
+	// Region is that of a router's site. Other roles pass no request between sites, and have none.
+	Region RegionName `json:"region,omitempty" yaml:"-"`
 }
 
 // Validate reports the first invalid field.
@@ -115,6 +140,12 @@ func (m Member) Validate() error {
 	}
 	if m.SlotCount < 0 || (m.SlotCount > 0) != (m.Role == RoleWorker) {
 		return fmt.Errorf("node %s: slots is %d, expected a positive value for a worker and 0 for other roles", m.Name, m.SlotCount)
+	}
+	if m.Region != "" && m.Role != RoleRouter {
+		return fmt.Errorf("node %s: region is %q, but only a router has one", m.Name, m.Region)
+	}
+	if err := m.Region.Validate(); err != nil {
+		return fmt.Errorf("node %s: %w", m.Name, err)
 	}
 	return nil
 }

@@ -13,9 +13,11 @@ import (
 
 // Config holds the keys that the configuration file of every role has.
 type Config struct {
-	Name    core.NodeName `yaml:"name"`
-	Site    core.SiteName `yaml:"site"`
-	DataDir string        `yaml:"data_dir"`
+	Name core.NodeName `yaml:"name"`
+	Site core.SiteName `yaml:"site"`
+	// Region is that of the site. Only a router has it.
+	Region  core.RegionName `yaml:"region,omitempty"`
+	DataDir string          `yaml:"data_dir"`
 	// Address is the host:port at which other nodes reach Listen. If it is set,
 	// the node updates its registry entry when it starts.
 	Address string `yaml:"address,omitempty"`

@@ -5,9 +5,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
 )
 
@@ -15,6 +17,7 @@ import (
 type initialKey struct {
 	name, secretFile string
 	hasClientIDs     bool
+	region           core.RegionName
 }
 
 var (
@@ -35,15 +38,41 @@ func (k initialKey) readSecret(directory string) (string, error) {
 	return string(secret), err
 }
 
+// listRegionalKeys returns one key for each region, if HasRegionalKeys.
+func (d Description) listRegionalKeys() (keys []initialKey) {
+	for _, site := range d.Sites {
+		key := initialKey{name: "region-" + string(site.Region), secretFile: "api-key-" + string(site.Region), region: site.Region}
+		if d.HasRegionalKeys && site.Region != "" && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func readRegionalSecrets(directory string, description Description) (map[core.RegionName]string, error) {
+	secrets := map[core.RegionName]string{}
+	for _, key := range description.listRegionalKeys() {
+		secret, err := key.readSecret(directory)
+		if err != nil {
+			return nil, err
+		}
+		if secret != "" {
+			secrets[key.region] = secret
+		}
+	}
+	return secrets, nil
+}
+
 func createInitialAPIKeys(directory string, description Description) ([]apikey.Key, error) {
 	initialKeys := []initialKey{defaultKey}
 	if description.HasClientIDKey {
 		initialKeys = append(initialKeys, clientIDKey)
 	}
+	initialKeys = append(initialKeys, description.listRegionalKeys()...)
 	var keys []apikey.Key
 	for _, initial := range initialKeys {
 		secret, key := apikey.Generate(initial.name)
-		key.ClientIDs = initial.hasClientIDs
+		key.ClientIDs, key.Region = initial.hasClientIDs, initial.region
 		if err := renameio.WriteFile(initial.getSecretPath(directory), []byte(secret), 0o600); err != nil {
 			return nil, err
 		}

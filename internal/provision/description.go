@@ -34,9 +34,19 @@ type Description struct {
 	Router  yamlfile.Settings `yaml:"router,omitempty"`
 	Worker  yamlfile.Settings `yaml:"worker,omitempty"`
 	Origin  yamlfile.Settings `yaml:"origin,omitempty"`
-	Nodes   []Node            `yaml:"nodes"`
+	// Sites need list only the sites that have a region.
+	Sites []Site `yaml:"sites,omitempty"`
+	Nodes []Node `yaml:"nodes"`
 	// HasClientIDKey gives a new fleet a second API key, which requires client IDs.
 	HasClientIDKey bool `yaml:"-"`
+	// HasRegionalKeys gives a new fleet an API key for each region.
+	HasRegionalKeys bool `yaml:"-"`
+}
+
+// Site is one site of a Description.
+type Site struct {
+	Name   core.SiteName   `yaml:"name"`
+	Region core.RegionName `yaml:"region,omitempty"`
 }
 
 // Node is one node of a Description.
@@ -61,6 +71,14 @@ func (d Description) Validate() error {
 	}
 	if len(d.Nodes) > state.MaxMemberCount {
 		return fmt.Errorf("nodes has %d entries, above the limit of %d", len(d.Nodes), state.MaxMemberCount)
+	}
+	for index, site := range d.Sites {
+		if err := core.ValidateName(site.Name); err != nil {
+			return fmt.Errorf("sites[%d]: %w", index, err)
+		}
+		if slices.ContainsFunc(d.Sites[:index], func(other Site) bool { return other.Name == site.Name }) {
+			return fmt.Errorf("sites[%d]: another site has the name %q", index, site.Name)
+		}
 	}
 	names, addresses := map[core.NodeName]bool{}, map[string]bool{}
 	for index, entry := range d.Nodes {
@@ -110,9 +128,25 @@ func isLoopbackHost(host string) bool { return host == "localhost" || net.ParseI
 func (d Description) listMembers() []core.Member {
 	members := make([]core.Member, len(d.Nodes))
 	for index, entry := range d.Nodes {
-		members[index] = entry.Member
+		members[index] = d.getMember(entry)
 	}
 	return members
+}
+
+// getMember adds its site's region to a router.
+func (d Description) getMember(entry Node) core.Member {
+	if entry.Role == core.RoleRouter {
+		entry.Region = cmp.Or(entry.Region, d.findSite(entry.Site).Region)
+	}
+	return entry.Member
+}
+
+// findSite returns a Site without a region if Sites lacks name.
+func (d Description) findSite(name core.SiteName) Site {
+	if index := slices.IndexFunc(d.Sites, func(site Site) bool { return site.Name == name }); index >= 0 {
+		return d.Sites[index]
+	}
+	return Site{Name: name}
 }
 
 func (d Description) listControls() []core.Member {
@@ -139,6 +173,7 @@ func (d Description) renderConfig(entry Node, controls []core.Member) ([]byte, l
 		Common: node.Config{
 			Name:        entry.Name,
 			Site:        entry.Site,
+			Region:      d.getMember(entry).Region,
 			DataDir:     cmp.Or(entry.DataDir, d.getDefaultDataDir(entry.Name)),
 			Address:     entry.Address,
 			Listen:      cmp.Or(entry.Listen, deriveListenAddress(entry.Address)),

@@ -44,7 +44,9 @@ type JoinOptions struct {
 	// Machine has no role and no site. An empty field keeps its earlier value, or gets its default.
 	Machine Node
 	// Settings, unless nil, replaces those of the token or the earlier configuration.
-	Settings    *JoinSettings
+	Settings *JoinSettings
+	// Region, unless nil, replaces a router's region from the token or the earlier configuration.
+	Region      *core.RegionName
 	IsEphemeral bool
 	// LoadToken is called only if Directory has no configuration, or an expired certificate.
 	LoadToken func() (Token, error)
@@ -144,7 +146,7 @@ func parseNodeConfig(content []byte) (Description, Node, error) {
 	}
 	machine := config.Common
 	entry := Node{
-		Member: core.Member{Name: machine.Name, Role: config.Role, Site: machine.Site, Address: machine.Address, SlotCount: getSlotCount(config.Worker)},
+		Member: core.Member{Name: machine.Name, Role: config.Role, Site: machine.Site, Address: machine.Address, SlotCount: getSlotCount(config.Worker), Region: machine.Region},
 		Listen: machine.Listen, AdminListen: machine.AdminListen, DataDir: machine.DataDir, Network: machine.Network,
 	}
 	if config.Role != core.RoleRouter && (config.Role != core.RoleWorker || entry.SlotCount == 0) {
@@ -176,10 +178,14 @@ func (o JoinOptions) renderConfig(fleet Description, earlier Node) (entry Node, 
 		entry.Listen = cmp.Or(machine.Listen, deriveListenAddress(entry.Address))
 	}
 	entry.AdminListen, entry.DataDir = cmp.Or(machine.AdminListen, earlier.AdminListen), cmp.Or(machine.DataDir, earlier.DataDir)
+	entry.Member, fleet.Sites = fleet.getMember(entry), nil
+	if o.Region != nil {
+		entry.Region = *o.Region
+	}
 	section := fleet.Router
 	switch {
-	case entry.Role == core.RoleWorker && machine.ClientListen != "":
-		return entry, nil, errors.New("--client-listen is for a router, but the token or --dir is a worker's")
+	case entry.Role == core.RoleWorker && (machine.ClientListen != "" || entry.Region != ""):
+		return entry, nil, errors.New("--client-listen and --region are for a router, but the token or --dir is a worker's")
 	case entry.Role == core.RoleWorker:
 		section, entry.SlotCount = fleet.Worker, cmp.Or(machine.SlotCount, getSlotCount(fleet.Worker), earlier.SlotCount)
 		if machine.SlotCount != 0 {

@@ -111,13 +111,15 @@ func writeFleet(directory string, description Description) (*clusterfile.File, e
 	}
 	secret, err := defaultKey.readSecret(directory)
 	clientIDSecret, clientIDErr := clientIDKey.readSecret(directory)
+	regionalSecrets, regionalErr := readRegionalSecrets(directory, description)
 	return &clusterfile.File{
-		APIKey:         secret,
-		ClientIDAPIKey: clientIDSecret,
-		FleetDirectory: directory,
-		Operator:       pki.FilesIn(operator.directory),
-		Nodes:          nodes,
-	}, errors.Join(err, clientIDErr)
+		RegionalAPIKeys: regionalSecrets,
+		APIKey:          secret,
+		ClientIDAPIKey:  clientIDSecret,
+		FleetDirectory:  directory,
+		Operator:        pki.FilesIn(operator.directory),
+		Nodes:           nodes,
+	}, errors.Join(err, clientIDErr, regionalErr)
 }
 
 func writeNodeFiles(directory string, member core.Member, configContent []byte, authority *pki.Authority) error {
@@ -132,7 +134,7 @@ func describeNode(entry Node, config launch.Config) clusterfile.Node {
 	if config.Node.AdminListen != "" {
 		described.AdminURL = buildURL("http", config.Node.AdminListen, entry.Address)
 	}
-	described.URL = described.AdminURL
+	described.URL, described.Region = described.AdminURL, config.Node.Region
 	if entry.Role == core.RoleRouter {
 		scheme := "http"
 		if config.Router.ClientTLS.Certificate != "" {

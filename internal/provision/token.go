@@ -27,7 +27,7 @@ type Token struct {
 	// Credential has a joiner role. Its certificate sets the token's name, role, site
 	// and expiry, and its authorities identify the fleet.
 	Credential pki.PEM `yaml:"credential"`
-	// Fleet has only the control nodes and, if the token is from the fleet directory, the settings of its role.
+	// Fleet has only the control nodes and, if the token is from the fleet directory, the settings of its role, and the region of a router's site.
 	Fleet Description `yaml:"fleet"`
 }
 
@@ -41,7 +41,7 @@ func CreateToken(directory string, identity pki.Identity, lifetime time.Duration
 		}
 		token.Fleet = Description{DataRoot: description.DataRoot, LogLevel: description.LogLevel, Nodes: listNodes(description.listControls())}
 		if identity.Role.GetJoiningRole() == core.RoleRouter {
-			token.Fleet.Router = description.Router
+			token.Fleet.Router, token.Fleet.Sites = description.Router, []Site{description.findSite(identity.Site)}
 		} else {
 			token.Fleet.Worker = description.Worker
 		}

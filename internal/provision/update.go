@@ -103,6 +103,7 @@ func applyDescription(directory, clusterPath string, description Description) er
 		cluster.LabSocket, cluster.APIKey = previous.LabSocket, cmp.Or(cluster.APIKey, previous.APIKey)
 		// Outside a lab, the operator adds this key to the cluster file.
 		cluster.ClientIDAPIKey = cmp.Or(cluster.ClientIDAPIKey, previous.ClientIDAPIKey)
+		cluster.RegionalAPIKeys = previous.RegionalAPIKeys
 	}
 	return cluster.Save(clusterPath)
 }

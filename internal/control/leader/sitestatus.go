@@ -93,6 +93,7 @@ func (o *siteObservation) computeInterTokenSeconds(worker string) *float64 {
 func (l *leader) newSiteStatus(site *siteObservation) *controlv1.SiteStatus {
 	status := &controlv1.SiteStatus{
 		Name:            site.Name,
+		Region:          string(site.Regions.GetRegion()),
 		Drained:         site.IsDrained,
 		Withdrawn:       l.state.IsSiteWithdrawn(site.Name),
 		RegisteredSlots: site.RegisteredSlots,
@@ -101,6 +102,9 @@ func (l *leader) newSiteStatus(site *siteObservation) *controlv1.SiteStatus {
 		ReceivedBytes:   site.view.report.GetReceivedBytes(),
 		TransferRates:   traffic.ComputeTransferRates(site.view.report.GetTraffic()),
 		Traffic:         traffic.SumReports(site.trafficReports),
+	}
+	if len(site.Regions) > 1 {
+		status.ConflictingRegions = site.Regions
 	}
 	if site.knowsWorkers {
 		site.setWorkerFigures(status, l.state.GetDesiredState())

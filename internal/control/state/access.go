@@ -46,7 +46,7 @@ func (t transition) createKey(key *controlv1.ApiKey) error {
 }
 
 func (t transition) importKeys(keys []*controlv1.ApiKey) error {
-	if err := validateKeys(keys); err != nil {
+	if err := cmp.Or(validateKeys(keys), t.checkKeyRegions(keys)); err != nil {
 		return err
 	}
 	return t.editKeys(func(keySet *controlv1.ApiKeySet) error {

@@ -42,6 +42,8 @@ func (s *State) CheckGrant(renewal *controlv1.Renewal) error {
 		return fmt.Errorf("the routers are changing their rule for client IDs, and router %s runs a binary that would not wait for the others", router.GetName())
 	case renewal.GetClusterVersion() < core.ClusterVersion4 && s.requiresKeyLimits():
 		return fmt.Errorf("router %s runs a binary that ignores the priorities and stream limits of API keys: upgrade it", router.GetName())
+	case renewal.GetClusterVersion() < core.ClusterVersion6 && len(s.ListKeyRegions()) > 0:
+		return fmt.Errorf("router %s runs a binary that ignores the regions of API keys: upgrade it", router.GetName())
 	case s.FindHolder(renewal.GetRouter(), renewal.GetIncarnation()).GetRenewal().GetRelinquished():
 		return fmt.Errorf("incarnation %d of router %s has relinquished its lease", renewal.GetIncarnation(), router.GetName())
 	default:

@@ -31,6 +31,7 @@ type Site struct {
 	// ReferenceSlots are those of the workers with Member.reference. No other sum includes them.
 	ReferenceSlots   int64
 	HasJoiningWorker bool
+	Regions          controlapi.SiteRegions
 	// Routers and Workers are sorted.
 	Routers, Workers []string
 }
@@ -58,7 +59,7 @@ func listSites(registry *controlv1.Registry) []Site {
 			site.ReferenceSlots += member.GetSlots()
 		}
 		if hasRole(member, core.RoleRouter) {
-			site.Routers = append(site.Routers, member.GetName())
+			site.Routers, site.Regions = append(site.Routers, member.GetName()), site.Regions.Add(member)
 		}
 	}
 	return sites
@@ -134,7 +135,9 @@ func insertMember(registry *controlv1.Registry, message *controlv1.Member) error
 	}
 	index, found := controlapi.SearchMembers(registry, message.GetName())
 	if found {
-		if existing := controlapi.DecodeMember(registry.GetMembers()[index]); existing != member {
+		existing := controlapi.DecodeMember(registry.GetMembers()[index])
+		member.Region = cmp.Or(member.Region, existing.Region) // A router registers its region itself.
+		if existing != member {
 			return newConflictError(existing)
 		}
 		return nil

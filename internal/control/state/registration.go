@@ -151,7 +151,7 @@ func (t transition) registerNode(register *controlv1.RegisterNode) error {
 			existing.MinSlots = existing.GetSlots()
 		}
 		existing.Site, existing.Address, existing.Slots, existing.Leaving = member.GetSite(), member.GetAddress(), member.GetSlots(), false
-		existing.EngineBuild = member.GetEngineBuild()
+		existing.EngineBuild, existing.Region = member.GetEngineBuild(), member.GetRegion()
 		undrainEmptySites(registry)
 		return nil
 	})

@@ -33,6 +33,8 @@ type Key struct {
 	Priority  core.Priority `json:"priority" yaml:"priority,omitempty"`
 	// MaxStreamCount limits the key's open requests at each router. 0 is unlimited.
 	MaxStreamCount int `json:"max_streams" yaml:"max_streams,omitempty"`
+	// Region, unless empty, has the only sites that process the key's requests.
+	Region core.RegionName `json:"region" yaml:"region,omitempty"`
 }
 
 // GetHash identifies the key to other nodes. It is too short to stand for the digest.

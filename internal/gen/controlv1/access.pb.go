@@ -150,7 +150,9 @@ type ApiKey struct {
 	// A core.Priority. It and max_streams are 0 below cluster version 4.
 	Priority int32 `protobuf:"zigzag32,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The limit on the key's open requests at each router, or 0 for none.
-	MaxStreams    int64 `protobuf:"varint,7,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
+	MaxStreams int64 `protobuf:"varint,7,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
+	// Unless empty, only the sites of this region process the key's requests. Empty below cluster version 6.
+	Region        string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *ApiKey) GetMaxStreams() int64 {
 		return x.MaxStreams
 	}
 	return 0
+}
+
+func (x *ApiKey) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // Credential describes the operator certificates, or the join token, of one name.
@@ -326,7 +335,7 @@ const file_gulmora_control_v1_access_proto_rawDesc = "" +
 	"\tApiKeySet\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.gulmora.control.v1.ApiKeyR\x04keys\x12%\n" +
 	"\x0erevoked_sha256\x18\x02 \x03(\fR\rrevokedSha256\x12#\n" +
-	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\"\xd6\x01\n" +
+	"\rrevoked_names\x18\x03 \x03(\tR\frevokedNames\"\xef\x01\n" +
 	"\x06ApiKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12.\n" +
@@ -336,7 +345,8 @@ const file_gulmora_control_v1_access_proto_rawDesc = "" +
 	"client_ids\x18\x05 \x01(\bR\tclientIds\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vmax_streams\x18\a \x01(\x03R\n" +
-	"maxStreams\"\x9c\x01\n" +
+	"maxStreams\x12\x17\n" +
+	"\x06region\x18\xdc\x01 \x01(\tR\x06region\"\x9c\x01\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

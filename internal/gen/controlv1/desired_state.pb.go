@@ -838,7 +838,9 @@ type Member struct {
 	// The worker runs a reference engine and serves nothing. The gate ignores it.
 	Reference bool `protobuf:"varint,60,opt,name=reference,proto3" json:"reference,omitempty"`
 	// What the worker's machine or image calls its engine, or empty. Empty below cluster version 6.
-	EngineBuild   string `protobuf:"bytes,190,opt,name=engine_build,json=engineBuild,proto3" json:"engine_build,omitempty"`
+	EngineBuild string `protobuf:"bytes,190,opt,name=engine_build,json=engineBuild,proto3" json:"engine_build,omitempty"`
+	// The region in a router's configuration. Empty for other roles, and below cluster version 6.
+	Region        string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +962,13 @@ func (x *Member) GetReference() bool {
 func (x *Member) GetEngineBuild() string {
 	if x != nil {
 		return x.EngineBuild
+	}
+	return ""
+}
+
+func (x *Member) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -1147,7 +1156,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x0fremoved_members\x18\x03 \x03(\tR\x0eremovedMembers\x12/\n" +
 	"\x13removed_credentials\x18\x04 \x03(\tR\x12removedCredentials\x12$\n" +
 	"\x0ekeeps_api_keys\x18\x05 \x01(\bR\fkeepsApiKeys\x12%\n" +
-	"\x0ekeeps_versions\x18\x06 \x01(\bR\rkeepsVersions\"\xde\x02\n" +
+	"\x0ekeeps_versions\x18\x06 \x01(\bR\rkeepsVersions\"\xf7\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1162,7 +1171,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\aleaving\x18[ \x01(\bR\aleaving\x12\x1b\n" +
 	"\tmin_slots\x18d \x01(\x03R\bminSlots\x12\x1c\n" +
 	"\treference\x18< \x01(\bR\treference\x12\"\n" +
-	"\fengine_build\x18\xbe\x01 \x01(\tR\vengineBuild\"d\n" +
+	"\fengine_build\x18\xbe\x01 \x01(\tR\vengineBuild\x12\x17\n" +
+	"\x06region\x18\xdc\x01 \x01(\tR\x06region\"d\n" +
 	"\x0eRemovedVersion\x125\n" +
 	"\aversion\x18\x01 \x01(\v2\x1b.gulmora.control.v1.VersionR\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"T\n" +

@@ -750,9 +750,13 @@ type SiteStatus struct {
 	// Slots that do not serve because the leader has assigned their workers another version.
 	ReloadingSlots int64 `protobuf:"varint,23,opt,name=reloading_slots,json=reloadingSlots,proto3" json:"reloading_slots,omitempty"`
 	// The site gets no lease until a rollout has committed without it.
-	Withdrawn     bool `protobuf:"varint,80,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Withdrawn bool `protobuf:"varint,80,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The Member.region of the site's routers. Empty if they have none, or different ones.
+	Region string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
+	// The regions of routers that disagree, sorted. Such a site processes no request of a regional key.
+	ConflictingRegions []string `protobuf:"bytes,221,rep,name=conflicting_regions,json=conflictingRegions,proto3" json:"conflicting_regions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -965,6 +969,20 @@ func (x *SiteStatus) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *SiteStatus) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetConflictingRegions() []string {
+	if x != nil {
+		return x.ConflictingRegions
+	}
+	return nil
 }
 
 type VersionStatus struct {
@@ -1611,7 +1629,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0fclient_id_share\x18\x03 \x01(\x01R\rclientIdShare\x12-\n" +
 	"\x12includes_anonymous\x18\x04 \x01(\bR\x11includesAnonymous\x12(\n" +
 	"\rtraffic_share\x18\x05 \x01(\x01H\x00R\ftrafficShare\x88\x01\x01B\x10\n" +
-	"\x0e_traffic_share\"\xe7\v\n" +
+	"\x0e_traffic_share\"\xb2\f\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1646,7 +1664,9 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x0etransfer_rates\x18\x15 \x03(\v21.gulmora.control.v1.SiteStatus.TransferRatesEntryR\rtransferRates\x125\n" +
 	"\x14stalled_stream_count\x18\x16 \x01(\x03H\fR\x12stalledStreamCount\x88\x01\x01\x12'\n" +
 	"\x0freloading_slots\x18\x17 \x01(\x03R\x0ereloadingSlots\x12\x1c\n" +
-	"\twithdrawn\x18P \x01(\bR\twithdrawn\x1a@\n" +
+	"\twithdrawn\x18P \x01(\bR\twithdrawn\x12\x17\n" +
+	"\x06region\x18\xdc\x01 \x01(\tR\x06region\x120\n" +
+	"\x13conflicting_regions\x18\xdd\x01 \x03(\tR\x12conflictingRegions\x1a@\n" +
 	"\x12ReceivedBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a@\n" +

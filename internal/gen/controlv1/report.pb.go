@@ -862,8 +862,10 @@ type LoadReport struct {
 	CohortRequestRates []float32 `protobuf:"fixed32,140,rep,packed,name=cohort_request_rates,json=cohortRequestRates,proto3" json:"cohort_request_rates,omitempty"`
 	// The part of `cohort_stream_counts` that has no slot.
 	CohortWaitingCounts []uint32 `protobuf:"varint,160,rep,packed,name=cohort_waiting_counts,json=cohortWaitingCounts,proto3" json:"cohort_waiting_counts,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The part of this report that is from API keys with the router's region. Absent until the first such request.
+	Regional      *LoadReport `protobuf:"bytes,220,opt,name=regional,proto3" json:"regional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
@@ -941,6 +943,13 @@ func (x *LoadReport) GetCohortRequestRates() []float32 {
 func (x *LoadReport) GetCohortWaitingCounts() []uint32 {
 	if x != nil {
 		return x.CohortWaitingCounts
+	}
+	return nil
+}
+
+func (x *LoadReport) GetRegional() *LoadReport {
+	if x != nil {
+		return x.Regional
 	}
 	return nil
 }
@@ -1273,7 +1282,7 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\x0ecleared_fields\x18\x03 \x03(\x05R\rclearedFields\x12\x16\n" +
 	"\x06values\x18\x04 \x01(\fR\x06values\x12\x19\n" +
 	"\bis_whole\x18\x05 \x01(\bR\aisWhole\x12<\n" +
-	"\bchildren\x18\x06 \x03(\v2 .gulmora.control.v1.MessagePatchR\bchildren\"\xfa\x02\n" +
+	"\bchildren\x18\x06 \x03(\v2 .gulmora.control.v1.MessagePatchR\bchildren\"\xb7\x03\n" +
 	"\n" +
 	"LoadReport\x120\n" +
 	"\x14cohort_stream_counts\x18\x01 \x03(\rR\x12cohortStreamCounts\x122\n" +
@@ -1282,7 +1291,8 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"\fqueued_count\x18F \x01(\rR\vqueuedCount\x12>\n" +
 	"\rqueue_timeout\x18G \x01(\v2\x19.google.protobuf.DurationR\fqueueTimeout\x121\n" +
 	"\x14cohort_request_rates\x18\x8c\x01 \x03(\x02R\x12cohortRequestRates\x123\n" +
-	"\x15cohort_waiting_counts\x18\xa0\x01 \x03(\rR\x13cohortWaitingCounts\"H\n" +
+	"\x15cohort_waiting_counts\x18\xa0\x01 \x03(\rR\x13cohortWaitingCounts\x12;\n" +
+	"\bregional\x18\xdc\x01 \x01(\v2\x1e.gulmora.control.v1.LoadReportR\bregional\"H\n" +
 	"\vVersionLoad\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\fstream_count\x18\x02 \x01(\rR\vstreamCount\"\x93\x01\n" +
@@ -1370,11 +1380,12 @@ var file_gulmora_control_v1_report_proto_depIdxs = []int32{
 	6,  // 19: gulmora.control.v1.MessagePatch.children:type_name -> gulmora.control.v1.MessagePatch
 	8,  // 20: gulmora.control.v1.LoadReport.versions:type_name -> gulmora.control.v1.VersionLoad
 	22, // 21: gulmora.control.v1.LoadReport.queue_timeout:type_name -> google.protobuf.Duration
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 22: gulmora.control.v1.LoadReport.regional:type_name -> gulmora.control.v1.LoadReport
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_report_proto_init() }

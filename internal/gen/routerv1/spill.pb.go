@@ -78,6 +78,8 @@ type Capacity struct {
 	RelayedDigests [][]byte `protobuf:"bytes,6,rep,name=relayed_digests,json=relayedDigests,proto3" json:"relayed_digests,omitempty"`
 	// The router will soon withdraw this offer, so the receiver connects to another one of its site.
 	IsAboutToStop bool `protobuf:"varint,180,opt,name=is_about_to_stop,json=isAboutToStop,proto3" json:"is_about_to_stop,omitempty"`
+	// The region whose requests the router accepts, or empty.
+	Region        string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Capacity) GetIsAboutToStop() bool {
 		return x.IsAboutToStop
 	}
 	return false
+}
+
+func (x *Capacity) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // VersionCapacity is the free stream slots of the workers that have one version ready. Offers
@@ -312,7 +321,7 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\xec\x02\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\x85\x03\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
@@ -320,7 +329,8 @@ const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12,\n" +
 	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12'\n" +
 	"\x0frelayed_digests\x18\x06 \x03(\fR\x0erelayedDigests\x12(\n" +
-	"\x10is_about_to_stop\x18\xb4\x01 \x01(\bR\risAboutToStop\"\xf6\x01\n" +
+	"\x10is_about_to_stop\x18\xb4\x01 \x01(\bR\risAboutToStop\x12\x17\n" +
+	"\x06region\x18\xdc\x01 \x01(\tR\x06region\"\xf6\x01\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +

@@ -295,8 +295,12 @@ type Request struct {
 	OutputWindow uint32 `protobuf:"varint,100,opt,name=output_window,json=outputWindow,proto3" json:"output_window,omitempty"`
 	// The request has few attempts left, so a worker does not take it out of the queue of a stalled engine.
 	KeepsQueuePosition bool `protobuf:"varint,110,opt,name=keeps_queue_position,json=keepsQueuePosition,proto3" json:"keeps_queue_position,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The API key's region. Unless it is empty, nothing of the request may reach a site of another region.
+	Region string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
+	// With may_relay: the sender takes an Accept with is_relay_notice.
+	NeedsRelayNotice bool `protobuf:"varint,221,opt,name=needs_relay_notice,json=needsRelayNotice,proto3" json:"needs_relay_notice,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -567,14 +571,30 @@ func (x *Request) GetKeepsQueuePosition() bool {
 	return false
 }
 
+func (x *Request) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Request) GetNeedsRelayNotice() bool {
+	if x != nil {
+		return x.NeedsRelayNotice
+	}
+	return false
+}
+
 // Accept labels a spilled stream before its first token. Workers do not send it.
 type Accept struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
-	Worker        string                 `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Digest  []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Version string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Site    string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	Worker  string                 `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The message is no label. The sender is about to pass the request to `site`, and `worker` names the router there.
+	IsRelayNotice bool `protobuf:"varint,220,opt,name=is_relay_notice,json=isRelayNotice,proto3" json:"is_relay_notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +662,13 @@ func (x *Accept) GetWorker() string {
 		return x.Worker
 	}
 	return ""
+}
+
+func (x *Accept) GetIsRelayNotice() bool {
+	if x != nil {
+		return x.IsRelayNotice
+	}
+	return false
 }
 
 // End is the last event of a stream. Its error_code is set unless the stream succeeded.
@@ -869,7 +896,9 @@ type SuspectUpdate struct {
 	// With KIND_TRIAL_STARTED: of the copies that claim a trial at the same time, the lowest runs. A running one has 0.
 	ClaimId uint64 `protobuf:"fixed64,9,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
 	// From the router that has the client: the hashes of the API key and of any client ID, each with the version.
-	Senders       []uint64 `protobuf:"fixed64,10,rep,packed,name=senders,proto3" json:"senders,omitempty"`
+	Senders []uint64 `protobuf:"fixed64,10,rep,packed,name=senders,proto3" json:"senders,omitempty"`
+	// Request.region, which the update must not leave.
+	Region        string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +1003,13 @@ func (x *SuspectUpdate) GetSenders() []uint64 {
 	return nil
 }
 
+func (x *SuspectUpdate) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 // SlotClaim is a router's demand for the slots of one worker. It replaces the router's earlier claim, and expires
 // unless it is repeated. The first one on a link, which may be empty, makes the worker send credits and prompt loads.
 type SlotClaim struct {
@@ -1053,7 +1089,8 @@ var File_gulmora_worker_v1_stream_proto protoreflect.FileDescriptor
 
 const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\xc2\t\n" +
+	"\x1egulmora/worker/v1/stream.proto\x12\x11gulmora.worker.v1\"\x8a\n" +
+	"\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x127\n" +
@@ -1103,13 +1140,16 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\tmay_relay\x18> \x01(\bR\bmayRelay\x12#\n" +
 	"\rneeds_receipt\x18? \x01(\bR\fneedsReceipt\x12#\n" +
 	"\routput_window\x18d \x01(\rR\foutputWindow\x120\n" +
-	"\x14keeps_queue_position\x18n \x01(\bR\x12keepsQueuePositionJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"|\n" +
+	"\x14keeps_queue_position\x18n \x01(\bR\x12keepsQueuePosition\x12\x17\n" +
+	"\x06region\x18\xdc\x01 \x01(\tR\x06region\x12-\n" +
+	"\x12needs_relay_notice\x18\xdd\x01 \x01(\bR\x10needsRelayNoticeJ\x04\b\f\x10\rJ\x04\b\x17\x10\x18\"\xa5\x01\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06worker\x18\x05 \x01(\tR\x06worker\"\xba\x04\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\x12'\n" +
+	"\x0fis_relay_notice\x18\xdc\x01 \x01(\bR\risRelayNotice\"\xba\x04\n" +
 	"\x03End\x12#\n" +
 	"\rfinish_reason\x18\x01 \x01(\tR\ffinishReason\x12,\n" +
 	"\x12prompt_token_count\x18\x02 \x01(\rR\x10promptTokenCount\x121\n" +
@@ -1131,7 +1171,7 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x13_cached_token_count\"z\n" +
 	"\x0eSuspectUpdates\x12:\n" +
 	"\aupdates\x18\x01 \x03(\v2 .gulmora.worker.v1.SuspectUpdateR\aupdates\x12,\n" +
-	"\x11needs_publication\x18\xb4\x01 \x01(\bR\x10needsPublication\"\xab\x04\n" +
+	"\x11needs_publication\x18\xb4\x01 \x01(\bR\x10needsPublication\"\xc4\x04\n" +
 	"\rSuspectUpdate\x129\n" +
 	"\x04kind\x18\x01 \x01(\x0e2%.gulmora.worker.v1.SuspectUpdate.KindR\x04kind\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x19\n" +
@@ -1145,7 +1185,8 @@ const file_gulmora_worker_v1_stream_proto_rawDesc = "" +
 	"\x16crash_age_milliseconds\x18\b \x01(\rR\x14crashAgeMilliseconds\x12\x19\n" +
 	"\bclaim_id\x18\t \x01(\x06R\aclaimId\x12\x18\n" +
 	"\asenders\x18\n" +
-	" \x03(\x06R\asenders\"\xa3\x01\n" +
+	" \x03(\x06R\asenders\x12\x17\n" +
+	"\x06region\x18\xdc\x01 \x01(\tR\x06region\"\xa3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_CRASHED\x10\x01\x12\x16\n" +

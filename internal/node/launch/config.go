@@ -59,6 +59,9 @@ func (c Config) Validate() error {
 	if err := c.Node.Validate(); err != nil {
 		return err
 	}
+	if c.Node.Region != "" && c.Role != core.RoleRouter {
+		return fmt.Errorf("region is %q, but only a router has one: a %s is in the region of its site's routers", c.Node.Region, c.Role)
+	}
 	if err := validateSection(); err != nil {
 		return fmt.Errorf("%s: %w", c.Role, err)
 	}
@@ -67,7 +70,7 @@ func (c Config) Validate() error {
 
 // GetMember returns the registry entry that matches the configuration.
 func (c Config) GetMember() core.Member {
-	member := core.Member{Name: c.Node.Name, Role: c.Role, Site: c.Node.Site, Address: c.Node.Address}
+	member := core.Member{Name: c.Node.Name, Role: c.Role, Site: c.Node.Site, Address: c.Node.Address, Region: c.Node.Region}
 	if c.Role == core.RoleWorker {
 		member.SlotCount = c.Worker.SlotCount
 	}

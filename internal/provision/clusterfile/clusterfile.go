@@ -32,6 +32,8 @@ type File struct {
 	APIKey string `json:"api_key,omitempty"`
 	// ClientIDAPIKey is the secret of a lab cluster's second API key, which requires client IDs.
 	ClientIDAPIKey string `json:"client_id_api_key,omitempty"`
+	// RegionalAPIKeys has the secret of a lab cluster's API key for each region.
+	RegionalAPIKeys map[core.RegionName]string `json:"regional_api_keys,omitempty"`
 	// FleetDirectory holds the certificate authority and the nodes' files. A personal credential has none.
 	FleetDirectory string `json:"fleet_directory,omitempty"`
 	// Operator is the operator credential.
