@@ -134,10 +134,10 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.serveActions(); err != nil {
 		return err
 	}
-	if c.Operator, err = newOperator(c.File, c.getPath(weightsDirectory)); err != nil {
+	if c.Operator, err = NewOperator(c.File, c.getPath(weightsDirectory)); err != nil {
 		return err
 	}
-	c.cleanups = append(c.cleanups, c.Operator.close)
+	c.cleanups = append(c.cleanups, c.Operator.Close)
 	if err := waitForEndpoint(ctx, c.File.Nodes, "/healthz"); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/topology"
+	"github.com/gulmora/gulmora/internal/lab/wan"
 )
 
 // linkConditions is the state of one directed link.
@@ -17,28 +18,32 @@ type linkConditions struct {
 	isBlocked bool
 }
 
-// applyNetworkConditions sets the emulator to the topology plus the active
-// faults. It requires c.mutex.
+// applyNetworkConditions requires c.mutex.
 func (c *Cluster) applyNetworkConditions() {
-	for _, site := range c.topology.ResolveSites() {
-		c.network.SetSiteBandwidth(site.Name, site.Bandwidth, site.Bandwidth)
+	ApplyNetworkConditions(c.network, c.topology, c.injections)
+}
+
+// ApplyNetworkConditions sets the emulator to the topology plus the active faults.
+func ApplyNetworkConditions(network *wan.Network, fleet topology.Topology, injections []*Injection) {
+	for _, site := range fleet.ResolveSites() {
+		network.SetSiteBandwidth(site.Name, site.Bandwidth, site.Bandwidth)
 	}
-	for _, link := range c.topology.Links() {
-		conditions := computeLinkConditions(link, c.injections)
-		c.network.SetLinkDelay(link.From, link.To, conditions.delay, c.topology.Network.Jitter/2)
-		c.network.SetLinkBandwidth(link.From, link.To, conditions.bandwidth)
-		c.network.SetLinkBlocked(link.From, link.To, conditions.isBlocked)
+	for _, link := range fleet.Links() {
+		conditions := computeLinkConditions(link, injections)
+		network.SetLinkDelay(link.From, link.To, conditions.delay, fleet.Network.Jitter/2)
+		network.SetLinkBandwidth(link.From, link.To, conditions.bandwidth)
+		network.SetLinkBlocked(link.From, link.To, conditions.isBlocked)
 	}
-	for _, node := range c.topology.Nodes() {
+	for _, node := range fleet.Nodes() {
 		bandwidth, isBlocked := node.Bandwidth, false
-		for _, injection := range c.injections {
+		for _, injection := range injections {
 			if injection.Spec.Kind == fault.SlowMachine && injection.HasNode(node.Name) {
 				bandwidth = units.SelectLowerCap(bandwidth, injection.Spec.Bandwidth)
 			}
 			isBlocked = isBlocked || injection.Spec.Kind == fault.Disconnect && injection.HasNode(node.Name)
 		}
-		c.network.SetMachineBandwidth(node.Name, bandwidth, bandwidth)
-		c.network.SetMachineBlocked(node.Name, isBlocked)
+		network.SetMachineBandwidth(node.Name, bandwidth, bandwidth)
+		network.SetMachineBlocked(node.Name, isBlocked)
 	}
 }
 

@@ -53,7 +53,8 @@ type Version struct {
 	PushTime  time.Duration
 }
 
-func newOperator(file *clusterfile.File, weightsDirectory string) (*Operator, error) {
+// NewOperator returns an Operator that generates versions under weightsDirectory.
+func NewOperator(file *clusterfile.File, weightsDirectory string) (*Operator, error) {
 	dialer, err := file.NewDialer()
 	if err != nil {
 		return nil, err
@@ -67,7 +68,8 @@ func newOperator(file *clusterfile.File, weightsDirectory string) (*Operator, er
 	}, nil
 }
 
-func (o *Operator) close() error {
+// Close closes the connections.
+func (o *Operator) Close() error {
 	o.dialer.Close()
 	return nil
 }
@@ -87,22 +89,30 @@ type ExtraFile struct {
 	Content []byte
 }
 
+// GenerateVersion replaces directory with synthetic weights and extraFiles.
+func GenerateVersion(ctx context.Context, directory string, options synthetic.Options, extraFiles []ExtraFile) error {
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	if err := synthetic.Generate(ctx, directory, options); err != nil {
+		return err
+	}
+	for _, file := range extraFiles {
+		if err := os.WriteFile(filepath.Join(directory, file.Name), file.Content, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // PublishVersion generates weights in the lab's directory and pushes them.
 func (o *Operator) PublishVersion(ctx context.Context, name core.VersionName, options synthetic.Options, blockSize units.Bytes, extraFiles ...ExtraFile) error {
 	if err := core.ValidateName(name); err != nil {
 		return err
 	}
 	directory := filepath.Join(o.weightsDirectory, string(name))
-	if err := os.RemoveAll(directory); err != nil {
-		return err
-	}
-	if err := synthetic.Generate(ctx, directory, options); err != nil {
+	if err := GenerateVersion(ctx, directory, options, extraFiles); err != nil {
 		return fmt.Errorf("generate version %s: %w", name, err)
-	}
-	for _, file := range extraFiles {
-		if err := os.WriteFile(filepath.Join(directory, file.Name), file.Content, 0o600); err != nil {
-			return err
-		}
 	}
 	startTime := time.Now()
 	published, err := push.Publish(ctx, o.dialer, o.file.MembersWithRole(core.RoleControl), push.Request{

@@ -129,8 +129,9 @@ func getHostMemoryShare(fleetTopology topology.Topology) int64 {
 	return int64(heapbudget.ReadMemoryCap()) / 4 / int64(max(len(fleetTopology.Nodes()), 1))
 }
 
-func buildSettings(fleetTopology topology.Topology) topology.Settings {
-	settings := topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.type", "fake").With("host_memory_limit", getHostMemoryShare(fleetTopology))}
+// BuildSettings returns each role's section. hostMemoryLimit is the default for each worker, in bytes.
+func BuildSettings(fleetTopology topology.Topology, hostMemoryLimit int64) topology.Settings {
+	settings := topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.type", "fake").With("host_memory_limit", hostMemoryLimit)}
 	if fleetTopology.LeaseTTL != 0 {
 		settings[core.RoleControl] = yamlfile.Settings{}.With("lease_ttl", fleetTopology.LeaseTTL)
 	}
@@ -138,7 +139,7 @@ func buildSettings(fleetTopology topology.Topology) topology.Settings {
 }
 
 func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
-	settings, scheme := buildSettings(c.topology), "http://"
+	settings, scheme := BuildSettings(c.topology, getHostMemoryShare(c.topology)), "http://"
 	if c.topology.HasClientTLS {
 		tls := yamlfile.Settings{}.With("client_tls.certificate", c.GetClientCAPath()).With("client_tls.key", c.getPath(clientKeyFile))
 		settings, scheme = settings.Merge(topology.Settings{core.RoleRouter: tls}), "https://"

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
@@ -31,12 +32,16 @@ func (c *Cluster) GetClientCAPath() string {
 	return c.getPath(clientCertificateFile)
 }
 
-// saveClientCertificate writes one self-signed certificate for the client addresses of all routers.
 func (c *Cluster) saveClientCertificate(addresses []string) error {
 	key, err := rsa.GenerateKey(rand.Reader, clientKeyBitCount)
 	if err != nil {
 		return err
 	}
+	return SaveClientCertificate(c.getPath(clientCertificateFile), c.getPath(clientKeyFile), key, addresses)
+}
+
+// SaveClientCertificate writes key, and one self-signed certificate for the client addresses of all routers.
+func SaveClientCertificate(certificatePath, keyPath string, key crypto.Signer, addresses []string) error {
 	template := &x509.Certificate{NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(clientCertificateLifetime), DNSNames: []string{"localhost"}}
 	for _, address := range addresses {
 		host, _, _ := net.SplitHostPort(address)
@@ -46,10 +51,14 @@ func (c *Cluster) saveClientCertificate(addresses []string) error {
 	if err != nil {
 		return fmt.Errorf("create the routers' certificate: %w", err)
 	}
-	save := func(name, blockType string, content []byte) error {
-		return os.WriteFile(c.getPath(name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return fmt.Errorf("encode the routers' key: %w", err)
 	}
-	return errors.Join(save(clientCertificateFile, "CERTIFICATE", certificate), save(clientKeyFile, "RSA PRIVATE KEY", x509.MarshalPKCS1PrivateKey(key)))
+	save := func(path, blockType string, content []byte) error {
+		return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600)
+	}
+	return errors.Join(save(certificatePath, "CERTIFICATE", certificate), save(keyPath, "PRIVATE KEY", encodedKey))
 }
 
 // reserveRouterCores must precede the start of any process.

@@ -117,6 +117,8 @@ type Record struct {
 	// IsRetried is set if another attempt follows.
 	IsRetried   bool          `json:"retried,omitempty"`
 	IngressSite core.SiteName `json:"ingress_site"`
+	// Router received the attempt. It is empty if the generator did not know its name.
+	Router core.NodeName `json:"router,omitempty"`
 
 	// StartedAt is read before the client connects. Format version 1 lacks it.
 	StartedAt Time `json:"started_at,omitempty"`

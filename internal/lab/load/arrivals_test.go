@@ -12,7 +12,7 @@ import (
 func TestClientIDsAreZipfDistributedAndSharedBetweenSites(t *testing.T) {
 	config := DefaultConfig()
 	config.ClientIDs = ClientIDs{Fraction: 0.75, Population: Population{Count: 2, ZipfExponent: 1}}
-	generator, err := New(config, Target{ClientIDAPIKey: "key", Routers: []Router{{"east", "http://127.0.0.1:1"}, {"west", "http://127.0.0.1:2"}}})
+	generator, err := New(config, Target{ClientIDAPIKey: "key", Routers: []Router{{Site: "east", URL: "http://127.0.0.1:1"}, {Site: "west", URL: "http://127.0.0.1:2"}}})
 	require.NoError(t, err)
 	random := newRandom()
 	for _, home := range generator.sites {

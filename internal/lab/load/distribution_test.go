@@ -49,7 +49,7 @@ func TestZipfFrequenciesFollowRank(t *testing.T) {
 }
 
 // offlineTarget is for tests that send nothing.
-var offlineTarget = Target{Routers: []Router{{"east", "http://east.invalid"}, {"west", "http://west.invalid"}, {"north", "http://north.invalid"}}}
+var offlineTarget = Target{Routers: []Router{{Site: "east", URL: "http://east.invalid"}, {Site: "west", URL: "http://west.invalid"}, {Site: "north", URL: "http://north.invalid"}}}
 
 func TestArrivalsFollowRatesModulationAndSurges(t *testing.T) {
 	config := DefaultConfig()

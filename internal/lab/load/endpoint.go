@@ -25,6 +25,7 @@ const minHealthCheckTimeout = time.Second
 
 // endpoint is one router's client address, with its connections.
 type endpoint struct {
+	name      core.NodeName
 	url       *url.URL
 	tlsConfig *tls.Config
 	newPool   func(*net.Dialer) connectionPool

@@ -13,7 +13,7 @@ import (
 )
 
 func TestGroupSendsItsOwnKeyAndFewDistinctCompressedBodies(t *testing.T) {
-	config, target := DefaultConfig(), Target{APIKey: "main", Routers: []Router{{"east", "http://127.0.0.1:1"}}}
+	config, target := DefaultConfig(), Target{APIKey: "main", Routers: []Router{{Site: "east", URL: "http://127.0.0.1:1"}}}
 	class := RequestClass{PromptTokens: Length{Mean: 10}, OutputTokens: Length{Mean: 2}, IsCompressed: true, PaddingSize: 1000, DistinctCount: 3}
 	config.Groups = []Group{{Name: "batch", Key: &GroupKey{}, Mix: []RequestClass{class}}}
 	_, err := New(config, target)

@@ -26,7 +26,7 @@ func newHTTP2Generator(t *testing.T, config Config, usesTLS bool, handler http.H
 		server.Config.Protocols.SetUnencryptedHTTP2(true)
 		server.Start()
 	}
-	target.Routers, config.Clients.UsesHTTP2 = []Router{{"site0", server.URL}}, true
+	target.Routers, config.Clients.UsesHTTP2 = []Router{{Site: "site0", URL: server.URL}}, true
 	generator, err := New(config, target)
 	require.NoError(t, err)
 	t.Cleanup(generator.sites.closeConnections)

@@ -75,6 +75,7 @@ func (c *Clients) shouldRetry(record *history.Record) bool {
 func (g *Generator) sendAttempt(ctx context.Context, next *request, ingress *site, record *history.Record) {
 	clients := &g.config.Clients
 	router := ingress.selectRouter()
+	record.Router = router.name
 	pool := router.getPool(clientPopulation{next.site.name, next.Group, clients.SourceIPs[next.site.name]})
 	conn, err := pool.openExchange(ctx, min(clients.ConnectTimeout, cmp.Or(next.firstTokenTimeout, clients.ConnectTimeout)))
 	if err != nil {

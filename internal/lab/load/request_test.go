@@ -83,7 +83,7 @@ func newTestGenerator(t *testing.T, config Config, handlers ...http.HandlerFunc)
 	for index, handler := range handlers {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
-		target.Routers = append(target.Routers, Router{core.SiteName(fmt.Sprint("site", index)), server.URL})
+		target.Routers = append(target.Routers, Router{Site: core.SiteName(fmt.Sprint("site", index)), URL: server.URL})
 	}
 	generator, err := New(config, target)
 	require.NoError(t, err)
@@ -202,7 +202,7 @@ func TestTLSConnectionIsReusedUntilTheServerClosesIt(t *testing.T) {
 		completingHandler(writer, received)
 	}))
 	defer server.Close()
-	generator, err := New(DefaultConfig(), Target{Routers: []Router{{"site0", server.URL}}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
+	generator, err := New(DefaultConfig(), Target{Routers: []Router{{Site: "site0", URL: server.URL}}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
 	require.NoError(t, err)
 	defer generator.sites.closeConnections()
 	sendTestRequest(t, generator, request{})

@@ -60,6 +60,7 @@ func newSiteList(config Config, target Target) (siteList, error) {
 		if err != nil {
 			return nil, fmt.Errorf("router of %s: %w", router.Site, err)
 		}
+		parsed.name = router.Name
 		owner, err := sites.find(router.Site)
 		if err != nil {
 			owner = &site{name: router.Site, index: len(sites)}

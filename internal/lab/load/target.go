@@ -15,6 +15,8 @@ const DefaultModelName = "gulmora"
 
 // Router is one client address of a site.
 type Router struct {
+	// Name is optional. A report has figures for each named router.
+	Name core.NodeName
 	Site core.SiteName
 	URL  string
 }
@@ -37,7 +39,7 @@ type Target struct {
 func NewTarget(file *clusterfile.File) Target {
 	target := Target{APIKey: file.APIKey, ClientIDAPIKey: file.ClientIDAPIKey}
 	for _, router := range file.NodesWithRole(core.RoleRouter) {
-		target.Routers = append(target.Routers, Router{Site: router.Site, URL: router.URL})
+		target.Routers = append(target.Routers, Router{Name: router.Name, Site: router.Site, URL: router.URL})
 	}
 	return target
 }

@@ -35,6 +35,7 @@ type Input struct {
 	Staging    []StagingSample     `yaml:"-"`
 	Migrations Migrations          `yaml:"-"`
 	Timelines  []timeline.Timeline `yaml:"-"`
+	Hosts      []Host              `yaml:"-"`
 	// Expectations holds those that the caller has evaluated itself.
 	Expectations []Expectation `yaml:"-"`
 }

@@ -44,6 +44,8 @@ type Report struct {
 	Epochs    []EpochResult       `json:"epochs"`
 	Traffic   Traffic             `json:"traffic"`
 	Windows   []Traffic           `json:"windows,omitempty"`
+	// Intervals has the hosts' figures, if the run had several hosts.
+	Intervals []HostInterval `json:"host_intervals,omitempty"`
 	// SendDelay is how late the generators started requests, and ConnectTime how long connecting took.
 	SendDelay   Percentiles `json:"send_delay"`
 	ConnectTime Percentiles `json:"connect_time"`
@@ -104,6 +106,7 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 	}
 	report.addRollouts(input.Rollouts)
 	report.addWindows(input.Windows)
+	report.addHosts(input.Hosts, input.Windows)
 	report.HasPassed = report.Err() == nil
 	return report, nil
 }

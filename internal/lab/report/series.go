@@ -13,13 +13,15 @@ import (
 type Sample struct {
 	UnixSecond int64 `json:"unix_second"`
 	Counts
-	OpenStreamCount int                `json:"open_streams"`
-	TokenCount      int                `json:"tokens"`
-	SpilledCount    int                `json:"spilled"`
-	FirstToken      Percentiles        `json:"first_token"`
-	MaxTokenGap     Seconds            `json:"max_token_gap_seconds"`
-	EpochCounts     map[core.Epoch]int `json:"epochs,omitempty"`
-	Errors          map[string]int     `json:"errors,omitempty"`
+	OpenStreamCount int `json:"open_streams"`
+	TokenCount      int `json:"tokens"`
+	SpilledCount    int `json:"spilled"`
+	// QueueLength is the sum over the routers. Only a run on several hosts samples it.
+	QueueLength int                `json:"queued,omitempty"`
+	FirstToken  Percentiles        `json:"first_token"`
+	MaxTokenGap Seconds            `json:"max_token_gap_seconds"`
+	EpochCounts map[core.Epoch]int `json:"epochs,omitempty"`
+	Errors      map[string]int     `json:"errors,omitempty"`
 }
 
 // computeSeries returns a sample for each second that had any activity.

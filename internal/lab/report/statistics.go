@@ -81,6 +81,8 @@ type statistics struct {
 	BucketWidth time.Duration `json:"bucket_width"`
 	// Buckets is keyed by site, then by time / BucketWidth.
 	Buckets map[core.SiteName]map[int64]*bucket `json:"buckets"`
+	// Routers is keyed by router, then by time / routerBucketWidth.
+	Routers map[core.NodeName]map[int64]*routerBucket `json:"routers,omitempty"`
 	// Seconds is keyed by Unix second.
 	Seconds map[int64]*streamSecond `json:"seconds"`
 	// FirstArrivalAt and LastArrivalAt bound the scheduled times.
@@ -121,6 +123,7 @@ func (s *statistics) observe(record *history.Record) {
 		record = moveToGroupSite(*record)
 	}
 	s.observeAttempt(record)
+	s.observeRouter(record)
 	if record.Client != 0 {
 		s.observeClient(record)
 	}
@@ -257,6 +260,7 @@ func (s *statistics) merge(other *statistics) {
 	s.LastArrivalAt = max(s.LastArrivalAt, other.LastArrivalAt)
 	s.SendDelay.merge(other.SendDelay)
 	s.ConnectTime.merge(other.ConnectTime)
+	s.mergeRouters(other)
 	for outcome, count := range other.InvalidOutcomes {
 		addCount(&s.InvalidOutcomes, outcome, count)
 	}

@@ -84,6 +84,7 @@ func (r *Report) describeVerdict() string {
 // buildTables returns the tables that have rows.
 func (r *Report) buildTables() []table {
 	return slices.DeleteFunc(slices.Concat(r.buildTimelineTables(), []table{
+		r.buildHostTable(), r.buildDispatchTable(), r.buildRouterTable(), r.buildRouterSpreadTable(),
 		r.buildLinkTable(), r.buildEpochTable(), r.buildThroughputTable(), r.buildTrafficTable(), r.buildLatencyTable(),
 		r.buildErrorTable(), r.buildRolloutTable(), r.buildTransferTable(), r.buildMigrationTable(), r.buildClientTable(), r.buildExpectationTable(), r.buildViolationTable(),
 	}), func(section table) bool { return len(section.Rows) == 1 })

@@ -90,12 +90,16 @@ type Traffic struct {
 	// TokenGap is over the longest gap of each stream.
 	TokenGap    Percentiles `json:"token_gap"`
 	MaxTokenGap Seconds     `json:"max_token_gap_seconds"`
+	// Routers covers every router, whatever sites or group the window selects.
+	Routers []RouterTraffic `json:"routers,omitempty"`
 }
 
 func (r *Report) measureWindow(window Window) Traffic {
-	total := r.summary.Statistics.sumBuckets(window.Limits.selectsSite,
-		history.TimeOf(window.From), cmp.Or(history.TimeOf(window.To), math.MaxInt64))
-	return total.computeTraffic(window.Name, cmp.Or(window.To, r.End).Sub(cmp.Or(window.From, r.Start)))
+	from, to := history.TimeOf(window.From), cmp.Or(history.TimeOf(window.To), math.MaxInt64)
+	total := r.summary.Statistics.sumBuckets(window.Limits.selectsSite, from, to)
+	traffic := total.computeTraffic(window.Name, cmp.Or(window.To, r.End).Sub(cmp.Or(window.From, r.Start)))
+	traffic.Routers = r.summary.Statistics.measureRouters(from, to)
+	return traffic
 }
 
 func (b *bucket) computeTraffic(name string, duration time.Duration) Traffic {

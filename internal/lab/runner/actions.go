@@ -49,12 +49,12 @@ func (r *run) startFault(step scenario.Step, nodes []clusterfile.Node) (func(con
 		r.markEvent(step, fmt.Sprintf("%s, repeated every %s", description, step.Period))
 	}
 
-	record := &faultRecord{step: step.Name}
+	record := &FaultRecord{step: step.Name}
 	var err error
-	if record.injection, err = r.cluster.InjectFault(spec, nodes); err != nil {
+	if record.Injection, err = r.cluster.InjectFault(spec, nodes); err != nil {
 		return nil, err
 	}
-	record.from = time.Now()
+	record.From = time.Now()
 	r.mutex.Lock()
 	r.faults = append(r.faults, record)
 	r.mutex.Unlock()
@@ -62,11 +62,11 @@ func (r *run) startFault(step scenario.Step, nodes []clusterfile.Node) (func(con
 		return nil, nil
 	}
 	return func(ctx context.Context) error {
-		record.to = time.Now()
+		record.To = time.Now()
 		if step.Period == 0 {
 			r.markEvent(step, "end of "+description)
 		}
-		return r.cluster.RemoveFault(ctx, record.injection)
+		return r.cluster.RemoveFault(ctx, record.Injection)
 	}, nil
 }
 

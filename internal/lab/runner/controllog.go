@@ -31,7 +31,7 @@ func (r *run) followControlLogs() error {
 		}
 		r.observers.Go(func() {
 			defer log.Close()
-			followLines(r.observerContext, log, r.observeLogLine)
+			FollowLines(r.observerContext, log, r.observeLogLine)
 		})
 	}
 	return nil
@@ -53,8 +53,8 @@ func (r *run) observeLogLine(line []byte) {
 	}
 }
 
-// followLines reads the complete lines of a growing file until ctx ends.
-func followLines(ctx context.Context, file io.Reader, handleLine func([]byte)) {
+// FollowLines reads the complete lines of a growing file until ctx ends.
+func FollowLines(ctx context.Context, file io.Reader, handleLine func([]byte)) {
 	reader := bufio.NewReader(file)
 	var line []byte
 	for {

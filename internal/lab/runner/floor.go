@@ -24,7 +24,7 @@ func (r *run) listRollouts() []report.Rollout {
 	var rollouts []report.Rollout
 	for _, tracker := range r.trackers {
 		rollout := tracker.result
-		rollout.NetworkPhases = listNetworkPhases(r.scenario.Topology, r.faults, rollout.Start)
+		rollout.NetworkPhases = ListNetworkPhases(r.scenario.Topology, r.faults, rollout.Start)
 		rollout.Expect = r.resolveExpectation(tracker.step)
 		if version, isPublished := r.cluster.Operator.GetVersion(rollout.Version); isPublished && !slices.Contains(earlier, version.Manifest) {
 			rollout.NewBytes = units.Bytes(version.Manifest.CountNewBytes(earlier...))
@@ -37,8 +37,8 @@ func (r *run) listRollouts() []report.Rollout {
 	return rollouts
 }
 
-// listNetworkPhases returns the network at start, and after each later change of faults.
-func listNetworkPhases(fleet topology.Topology, faults []*faultRecord, start time.Time) []mincut.Phase {
+// ListNetworkPhases returns the network at start, and after each later change of faults.
+func ListNetworkPhases(fleet topology.Topology, faults []*FaultRecord, start time.Time) []mincut.Phase {
 	var phases []mincut.Phase
 	changes := slices.DeleteFunc(listFaultChanges(faults), start.After)
 	for _, instant := range slices.Insert(changes, 0, start) {

@@ -11,22 +11,22 @@ import (
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
-// faultRecord is an interval throughout which a fault was in effect.
-type faultRecord struct {
+// FaultRecord is an interval throughout which a fault was in effect.
+type FaultRecord struct {
 	step      string
-	injection *cluster.Injection
-	// to is zero if the fault did not end.
-	from, to time.Time
+	Injection *cluster.Injection
+	// To is zero if the fault did not end.
+	From, To time.Time
 }
 
 // listOutages returns when a site had a frozen router, which cannot return errors.
-func listOutages(faults []*faultRecord) []checker.SiteInterval {
+func listOutages(faults []*FaultRecord) []checker.SiteInterval {
 	var outages []checker.SiteInterval
 	for _, record := range faults {
-		kind := record.injection.Spec.Kind
-		for _, node := range record.injection.Nodes {
+		kind := record.Injection.Spec.Kind
+		for _, node := range record.Injection.Nodes {
 			if node.Role == core.RoleRouter && (kind == fault.Pause || kind == fault.SilentCrash) {
-				outages = append(outages, checker.SiteInterval{Site: node.Site, From: record.from, To: record.to})
+				outages = append(outages, checker.SiteInterval{Site: node.Site, From: record.From, To: record.To})
 			}
 		}
 	}
@@ -44,14 +44,14 @@ type leaseSources struct {
 
 // listIsolations returns when the injected faults left a site without a path to any majority of the control nodes,
 // and without a majority of witnesses that may still extend its leases. It does not consult the system under test.
-func listIsolations(faults []*faultRecord, sites []core.SiteName, sources leaseSources) []checker.SiteInterval {
+func listIsolations(faults []*FaultRecord, sites []core.SiteName, sources leaseSources) []checker.SiteInterval {
 	var isolations []checker.SiteInterval
 	openIndexes := make(map[core.SiteName]int)
 	// extensionsEnd is zero while some site reaches a control majority.
 	var extensionsEnd time.Time
 	instants := listFaultChanges(faults)
 	for _, record := range faults {
-		instants = append(instants, record.from.Add(sources.extensionLimit))
+		instants = append(instants, record.From.Add(sources.extensionLimit))
 	}
 	slices.SortFunc(instants, time.Time.Compare)
 	for _, instant := range instants {
@@ -79,10 +79,10 @@ func listIsolations(faults []*faultRecord, sites []core.SiteName, sources leaseS
 }
 
 // listFaultChanges returns, in ascending order, when a fault began or ended.
-func listFaultChanges(faults []*faultRecord) []time.Time {
+func listFaultChanges(faults []*FaultRecord) []time.Time {
 	var changes []time.Time
 	for _, record := range faults {
-		changes = append(changes, record.from, record.to)
+		changes = append(changes, record.From, record.To)
 	}
 	slices.SortFunc(changes, time.Time.Compare)
 	return slices.DeleteFunc(changes, time.Time.IsZero)
@@ -91,10 +91,10 @@ func listFaultChanges(faults []*faultRecord) []time.Time {
 // faultSet is the faults in effect at one instant.
 type faultSet []*cluster.Injection
 
-func selectActiveFaults(faults []*faultRecord, instant time.Time) (active faultSet) {
+func selectActiveFaults(faults []*FaultRecord, instant time.Time) (active faultSet) {
 	for _, record := range faults {
-		if !record.from.After(instant) && (record.to.IsZero() || record.to.After(instant)) {
-			active = append(active, record.injection)
+		if !record.From.After(instant) && (record.To.IsZero() || record.To.After(instant)) {
+			active = append(active, record.Injection)
 		}
 	}
 	return active

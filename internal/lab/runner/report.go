@@ -16,6 +16,8 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
+	"github.com/gulmora/gulmora/internal/node/launch"
+	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 	rollouttimeline "github.com/gulmora/gulmora/internal/timeline"
 )
 
@@ -28,7 +30,7 @@ type observations struct {
 	weightsDigests     map[core.VersionName]core.Digest
 	sentBytesAtRollout map[core.NodeName]units.Bytes
 	surges             map[string]surge
-	faults             []*faultRecord
+	faults             []*FaultRecord
 	trackers           []*rolloutTracker
 	marks              []report.Event
 	links              []report.LinkBytes
@@ -145,20 +147,12 @@ func (r *run) resolveWindows() []report.Window {
 
 func (r *run) collectFacts(ctx context.Context) (facts checker.Facts, err error) {
 	file := r.cluster.File
-	facts = checker.Facts{
-		Workers:     file.MembersWithRole(core.RoleWorker),
-		FinalEpochs: r.fetchFinalEpochs(ctx),
-		Outages:     listOutages(r.faults),
-	}
-	controls := file.NodesWithRole(core.RoleControl)
-	config, err := r.cluster.LoadConfig(controls[0].Name)
+	config, err := r.cluster.LoadConfig(file.NodesWithRole(core.RoleControl)[0].Name)
 	if err != nil {
 		return facts, err
 	}
-	facts.LeaseTTL = config.Control.LeaseTTL
-	if !slices.ContainsFunc(r.scenario.Timeline, mayChangeMembership) {
-		facts.Isolations = listIsolations(r.faults, r.scenario.Topology.SiteNames(), leaseSources{controls, file.NodesWithRole(core.RoleRouter), config.Control.ExtensionLimit})
-	}
+	facts = DescribeFaults(r.scenario, file, config, r.faults)
+	facts.FinalEpochs = r.fetchFinalEpochs(ctx)
 	for _, tracker := range r.trackers {
 		for _, commit := range tracker.commits {
 			if version, isPublished := r.cluster.Operator.GetVersion(commit.Version); isPublished {
@@ -175,6 +169,16 @@ func (r *run) collectFacts(ctx context.Context) (facts checker.Facts, err error)
 		facts.WorkerRecords = append(facts.WorkerRecords, records...)
 	}
 	return facts, nil
+}
+
+// DescribeFaults returns the facts that follow from the fleet and the injected faults. config is that of a control node.
+func DescribeFaults(plan scenario.Scenario, file *clusterfile.File, config launch.Config, faults []*FaultRecord) checker.Facts {
+	facts := checker.Facts{Workers: file.MembersWithRole(core.RoleWorker), Outages: listOutages(faults), LeaseTTL: config.Control.LeaseTTL}
+	if !slices.ContainsFunc(plan.Timeline, mayChangeMembership) {
+		sources := leaseSources{file.NodesWithRole(core.RoleControl), file.NodesWithRole(core.RoleRouter), config.Control.ExtensionLimit}
+		facts.Isolations = listIsolations(faults, plan.Topology.SiteNames(), sources)
+	}
+	return facts
 }
 
 // mayChangeMembership reports whether step can change which control nodes form a majority.

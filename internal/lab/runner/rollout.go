@@ -20,7 +20,7 @@ import (
 // back, has stalled as expected, or is active and served by every required site.
 func (r *run) runRollout(ctx context.Context, step scenario.Step) error {
 	tracker := r.addTracker(step)
-	rollout, err := r.submitRollout(ctx, step)
+	rollout, err := SubmitRollout(ctx, r.cluster.Operator, step)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,8 @@ func (r *run) claimRolloutID(id uint64) bool {
 	return isNew
 }
 
-func (r *run) submitRollout(ctx context.Context, step scenario.Step) (*controlv1.Rollout, error) {
+// SubmitRollout sends the command of a rollout or rollback step.
+func SubmitRollout(ctx context.Context, operator *cluster.Operator, step scenario.Step) (*controlv1.Rollout, error) {
 	arguments := step.GetRollout()
 	options := &controlv1.RolloutOptions{
 		Urgent:             arguments.Urgent,
@@ -110,9 +111,9 @@ func (r *run) submitRollout(ctx context.Context, step scenario.Step) (*controlv1
 		options.Bake = durationpb.New(*arguments.Bake)
 	}
 	if step.Rollback != nil {
-		return r.cluster.Operator.UndoRollout(ctx, arguments.Version, options)
+		return operator.UndoRollout(ctx, arguments.Version, options)
 	}
-	return r.cluster.Operator.StartRollout(ctx, arguments.Version, options)
+	return operator.StartRollout(ctx, arguments.Version, options)
 }
 
 // abortRollout accepts a refusal, because the commit may come first. It checks

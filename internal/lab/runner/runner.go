@@ -70,7 +70,7 @@ func Run(ctx context.Context, plan scenario.Scenario, options Options) (_ *repor
 	r.cluster, err = cluster.Start(setupContext, cluster.Options{
 		Directory:  options.OutputDirectory,
 		Executable: options.Executable,
-		Topology:   buildTopology(plan),
+		Topology:   BuildTopology(plan),
 		ShareIP:    options.ShareIP,
 		OnFailure:  fail,
 		ProxyLocalTraffic: slices.ContainsFunc(plan.Timeline, func(step scenario.Step) bool {

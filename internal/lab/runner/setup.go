@@ -29,8 +29,8 @@ func checkEmpty(directory string) error {
 	return nil
 }
 
-// buildTopology translates the model's keys into worker settings.
-func buildTopology(plan scenario.Scenario) topology.Topology {
+// BuildTopology translates the model's keys into worker settings.
+func BuildTopology(plan scenario.Scenario) topology.Topology {
 	model := plan.Model
 	worker := yamlfile.Settings{}.With("engine.fake.load_delay", model.LoadDelay)
 	for key, delay := range map[string]*time.Duration{"swap_delay": model.SwapDelay, "sleep_delay": model.SleepDelay, "wake_delay": model.WakeDelay} {
@@ -93,14 +93,14 @@ func (r *run) prepareTarget(ctx context.Context) (load.Target, error) {
 	return target, err
 }
 
-func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err error) {
-	model := r.scenario.Model
-	options := synthetic.Options{Seed: rand.Uint64(), ChunkSize: int64(model.ChunkSize), ChangedFraction: version.ChangedFraction}
+// DescribeVersion returns how to generate version. parentDirectory has the files of version.From, if that is set.
+func DescribeVersion(model scenario.Model, version scenario.Version, seed uint64, parentDirectory string) (synthetic.Options, []cluster.ExtraFile) {
+	options := synthetic.Options{Seed: seed, ChunkSize: int64(model.ChunkSize), ChangedFraction: version.ChangedFraction}
 	if model.IsBF16 {
 		options.Recipe = &synthetic.Recipe{Drift: version.Drift, IsCheckpoint: version.IsCheckpoint, IsResharded: version.IsResharded}
 	}
-	if parent, isDerived := r.cluster.Operator.GetVersion(version.From); isDerived {
-		options.From = parent.Directory
+	if version.From != "" {
+		options.From = parentDirectory
 	} else {
 		options.Size = int64(cmp.Or(version.Size, model.Size))
 	}
@@ -111,7 +111,13 @@ func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err
 	if version.Defect != "" {
 		extraFiles = append(extraFiles, cluster.ExtraFile{Name: fake.DefectFileName, Content: []byte(version.Defect)})
 	}
-	if err := r.cluster.Operator.PublishVersion(ctx, version.Name, options, model.BlockSize, extraFiles...); err != nil {
+	return options, extraFiles
+}
+
+func (r *run) publishVersion(ctx context.Context, version scenario.Version) (err error) {
+	parent, _ := r.cluster.Operator.GetVersion(version.From)
+	options, extraFiles := DescribeVersion(r.scenario.Model, version, rand.Uint64(), parent.Directory)
+	if err := r.cluster.Operator.PublishVersion(ctx, version.Name, options, r.scenario.Model.BlockSize, extraFiles...); err != nil {
 		return err
 	}
 	published, _ := r.cluster.Operator.GetVersion(version.Name)

@@ -123,7 +123,7 @@ func (r *run) listInjections(stepName string) []*cluster.Injection {
 	var injections []*cluster.Injection
 	for _, record := range r.faults {
 		if record.step == stepName {
-			injections = append(injections, record.injection)
+			injections = append(injections, record.Injection)
 		}
 	}
 	return injections

@@ -42,3 +42,10 @@ func (m *wireMeter) computeMedian() units.Bytes {
 	}
 	return units.Bytes(slices.Sorted(maps.Values(m.siteBytes))[len(m.siteBytes)/2])
 }
+
+// MeasureWireBytes returns the coded bytes that the median site has taken in, from one report of each worker.
+func MeasureWireBytes(workers []clusterfile.Node, copies map[core.NodeName]*controlv1.WorkerVersion) units.Bytes {
+	var meter wireMeter
+	meter.recordCopies(workers, copies)
+	return meter.computeMedian()
+}

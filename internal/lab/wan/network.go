@@ -50,6 +50,7 @@ type Network struct {
 	siteIndexes  map[core.SiteName]int
 	machines     map[core.NodeName]*machineState
 	machinesByIP map[string]*machineState
+	sitesByIP    map[string]core.SiteName
 }
 
 // sharedState is the layout of the mapped file. Create replaces the file, so
@@ -109,6 +110,7 @@ func Open(directory string) (*Network, error) {
 		siteIndexes:  map[core.SiteName]int{},
 		machines:     map[core.NodeName]*machineState{},
 		machinesByIP: map[string]*machineState{},
+		sitesByIP:    map[string]core.SiteName{},
 	}
 	for _, machine := range machines {
 		if _, ok := network.siteIndexes[machine.Site]; !ok {
@@ -132,6 +134,7 @@ func Open(directory string) (*Network, error) {
 	for index, machine := range machines {
 		network.machines[machine.Name] = &network.state.machines[index]
 		network.machinesByIP[machine.SourceIP] = &network.state.machines[index]
+		network.sitesByIP[machine.SourceIP] = machine.Site
 	}
 	return network, nil
 }

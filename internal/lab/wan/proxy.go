@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -22,7 +23,8 @@ const (
 	receiveBufferSize = 128 << 10
 )
 
-// Route is an address at which one site reaches one machine.
+// Route is an address at which one site reaches one machine. Without SourceSite, every site does, and
+// a connection that comes from no Machine.SourceIP is closed.
 type Route struct {
 	Listen      string        `json:"listen"      yaml:"listen"`
 	SourceSite  core.SiteName `json:"source_site" yaml:"source_site"`
@@ -134,7 +136,12 @@ func (p *proxy) waitUntilOpen(ctx context.Context, path *path) error {
 }
 
 func (p *proxy) serveConnection(ctx context.Context, client *net.TCPConn, route Route) {
-	source := endpoint{route.SourceSite, p.network.machinesByIP[client.RemoteAddr().(*net.TCPAddr).IP.String()]}
+	sourceIP := client.RemoteAddr().(*net.TCPAddr).IP.String()
+	source := endpoint{cmp.Or(route.SourceSite, p.network.sitesByIP[sourceIP]), p.network.machinesByIP[sourceIP]}
+	if source.site == "" {
+		_ = client.Close()
+		return
+	}
 	if source.machine == nil {
 		source.machine = &machineState{}
 	}
