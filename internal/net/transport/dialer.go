@@ -44,10 +44,11 @@ type Conn struct {
 
 // Dialer opens connections to members. It is safe for concurrent use.
 type Dialer struct {
-	credentials         *pki.Credentials
-	network             Network
-	addressMap          *reload.Value[map[string]string] // Nil without an AddressMapFile.
-	streamingHandshakes handshakeLimiter
+	credentials *pki.Credentials
+	network     Network
+	addressMap  *reload.Value[map[string]string] // Nil without an AddressMapFile.
+	// The handshakes of DialStreaming inside this site, and with other sites.
+	localHandshakes, remoteHandshakes *handshakeLimiter
 
 	mutex       sync.Mutex
 	httpClients map[core.Member]*http.Client
@@ -59,13 +60,24 @@ func NewDialer(credentials *pki.Credentials, config NetworkConfig) (*Dialer, err
 	if err != nil {
 		return nil, err
 	}
-	dialer := &Dialer{credentials: credentials, network: network, streamingHandshakes: newHandshakeLimiter(), httpClients: map[core.Member]*http.Client{}}
+	dialer := &Dialer{
+		credentials: credentials, network: network, httpClients: map[core.Member]*http.Client{},
+		localHandshakes: newHandshakeLimiter(maxHandshakeCount), remoteHandshakes: newHandshakeLimiter(minRemoteHandshakeCount),
+	}
 	if config.AddressMapFile != "" {
 		if dialer.addressMap, err = reload.Open(parseAddressMap, config.AddressMapFile); err != nil {
 			return nil, fmt.Errorf("network.address_map_file: %w", err)
 		}
 	}
 	return dialer, nil
+}
+
+// Fork returns a Dialer that shares everything with d but the connections of HTTPClient, so that Close ends only its own.
+func (d *Dialer) Fork() *Dialer {
+	return &Dialer{
+		credentials: d.credentials, network: d.network, addressMap: d.addressMap, httpClients: map[core.Member]*http.Client{},
+		localHandshakes: d.localHandshakes, remoteHandshakes: d.remoteHandshakes,
+	}
 }
 
 func parseAddressMap(contents [][]byte) (map[string]string, error) {
@@ -97,17 +109,31 @@ func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol
 	if err != nil {
 		return nil, err
 	}
-	release, err := d.streamingHandshakes.acquireSlot(ctx)
+	isRemote, limiter, connectedAt := member.Site != d.credentials.Identity().Site, d.localHandshakes, time.Now()
+	if isRemote {
+		limiter = d.remoteHandshakes
+	}
+	release, err := limiter.acquireSlot(ctx)
 	if err != nil {
 		_ = socket.Close()
 		return nil, newDialError(member, err)
 	}
 	defer release()
-	if member.Site != d.credentials.Identity().Site {
+	// The peer's handshakeTimeout has run during the wait.
+	if time.Since(connectedAt) > handshakeTimeout/2 {
+		_ = socket.Close()
+		if socket, err = d.connect(ctx, member, connectTimeout); err != nil {
+			return nil, err
+		}
+	}
+	if isRemote {
 		limitUnsentBytes(socket)
 	}
 	return d.runHandshake(ctx, member, socket, rawsocket.Wrap(socket), []string{protocol})
 }
+
+// HasWaitingRemoteHandshakes reports whether a call of DialStreaming to another site is waiting for its turn.
+func (d *Dialer) HasWaitingRemoteHandshakes() bool { return d.remoteHandshakes.hasWaiters() }
 
 func newDialError(member core.Member, cause error) error {
 	return fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, cause)

@@ -33,11 +33,14 @@ type connector struct {
 func (c *connector) run(ctx context.Context) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	cancels := map[linkKey]context.CancelFunc{}
+	cancels, handshakeChecks := map[linkKey]context.CancelFunc{}, time.Tick(firstAnswerTimeout/3)
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-handshakeChecks:
+			c.postponeDeadlines()
+			continue
 		case <-c.scheduler.peers.linksChanged:
 		}
 		keys := c.listNeededLinks()
@@ -96,6 +99,14 @@ func (c *connector) maintainConnection(ctx context.Context, key linkKey) {
 			c.replacePeer(member)
 		}
 		_ = reconnection.Wait(ctx)
+	}
+}
+
+func (c *connector) postponeDeadlines() {
+	if c.dialer.HasWaitingRemoteHandshakes() {
+		c.scheduler.mutex.Lock()
+		defer c.scheduler.mutex.Unlock()
+		c.scheduler.peers.selection.postponeDeadlines(time.Now())
 	}
 }
 

@@ -54,6 +54,15 @@ func (s *peerSelection) selectPeers(registry *controlv1.Registry, self core.Memb
 	return peers
 }
 
+// postponeDeadlines keeps a peer from being replaced because its handshake waits behind this router's others.
+func (s *peerSelection) postponeDeadlines(now time.Time) {
+	for _, known := range s.selected {
+		if !known.answerDeadline.IsZero() {
+			known.answerDeadline = now.Add(firstAnswerTimeout)
+		}
+	}
+}
+
 // replacePeer records that member is unusable at now, and reports whether the selection must change.
 func (s *peerSelection) replacePeer(member core.Member, now time.Time) (hasChanged bool) {
 	known := s.selected[member]
