@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -36,6 +37,10 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 		if err := bindRegistration(ctx, request); err != nil {
 			return nil, connect.NewError(connect.CodePermissionDenied, err)
 		}
+	}
+	// Thousands of nodes repeat this call while the group has no leader, and each probe costs a handshake.
+	if s.group.GetStatus().Leader == "" {
+		return nil, toConnectError(cmp.Or(s.group.CheckReady(), consensus.ErrNotLeader))
 	}
 	if !isForwarded(ctx) || string(transport.PeerFromContext(ctx).Name) == request.GetMember().GetName() {
 		request.HasOtherProcess = s.hasOtherProcess(ctx, request)

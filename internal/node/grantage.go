@@ -60,10 +60,7 @@ func hasRecentGrant(ctx context.Context, dialer *transport.Dialer, router core.M
 
 // fetchBody gets path from member, and leaves no idle connection.
 func (n *Node) fetchBody(ctx context.Context, member core.Member, path string) ([]byte, error) {
-	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
-	if err != nil {
-		return nil, err
-	}
+	dialer := n.Dialer.Fork()
 	defer dialer.Close()
 	httpClient, baseURL := dialer.HTTPClient(member)
 	return transport.FetchBody(ctx, httpClient, baseURL+path)

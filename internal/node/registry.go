@@ -9,8 +9,10 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
-	"github.com/gulmora/gulmora/internal/net/transport"
 )
+
+// coldHedgeDelay exceeds the nine wide-area round trips of a registration: two handshakes, the call, the probe of the address, the forwarding and a commit.
+const coldHedgeDelay = 3 * time.Second
 
 // ApplyRegistry must receive each registry that the role does. Calls must not be concurrent.
 func (n *Node) ApplyRegistry(registry *controlv1.Registry) {
@@ -28,14 +30,11 @@ func (n *Node) ListControls() []core.Member {
 // CallControl runs call with a client that has its own dialer, so that no idle connection to the control nodes remains.
 // Thousands of nodes call at once when a fleet starts, so the client first asks one random control node, and retries slowly.
 func (n *Node) CallControl(call func(*client.Client) error) error {
-	dialer, err := transport.NewDialer(n.Credentials, n.Config.Network)
-	if err != nil {
-		return err
-	}
+	dialer := n.Dialer.Fork()
 	defer dialer.Close()
 	controls := n.ListControls()
 	control := client.New(dialer, controls)
-	control.Retry = backoff.Backoff{Min: time.Second, Max: 2 * time.Second}
+	control.Retry, control.HedgeDelay = backoff.Backoff{Min: time.Second, Max: 2 * time.Second}, coldHedgeDelay
 	if len(controls) > 0 {
 		control.SetPreferred(controls[rand.IntN(len(controls))].Name)
 	}

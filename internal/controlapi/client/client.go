@@ -44,6 +44,8 @@ type Client struct {
 	OnRecovery func()
 	// Retry spaces the attempts of a call while the group is unavailable. It may be changed before the first call.
 	Retry backoff.Backoff
+	// HedgeDelay is hedgeDelay unless it is changed before the first call.
+	HedgeDelay time.Duration
 
 	dialer       *transport.Dialer
 	controlAdded wakeup.Signal
@@ -64,7 +66,7 @@ type Client struct {
 // GetDesiredState replace them with the registered control nodes.
 func New(dialer *transport.Dialer, controls []core.Member) *Client {
 	return &Client{
-		Retry:  backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond},
+		Retry: backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}, HedgeDelay: hedgeDelay,
 		dialer: dialer, controlAdded: wakeup.NewSignal(), configured: controls, controls: controls, pendingRenewalCounts: map[string]int{},
 	}
 }
@@ -140,7 +142,7 @@ func callHedged[Response any](ctx context.Context, client *Client, serverWait, t
 	go func() {
 		// A pause of this process ends only one step, and so does not make the preferred node look slow.
 		for range hedgeStepCount {
-			_ = backoff.Sleep(hedge, (serverWait+hedgeDelay)/hedgeStepCount)
+			_ = backoff.Sleep(hedge, (serverWait+client.HedgeDelay)/hedgeStepCount)
 		}
 		startHedge()
 	}()
