@@ -85,3 +85,8 @@ The failure at 30 sites is not diagnosed. Its cores were about 70% busy, by subt
 
 - The lab gives each of 457 nodes one thread, also the leader of 300 routers.
 - A router whose renewals are late asks all 30 witnesses, which is up to 9,000 further handshakes. A starved fleet of 30 x 1 x 1 logged such extensions, and started in 39 s on 2 cores.
+
+## The question for a cluster
+
+One machine holds about 1,000 nodes. Do 6,000 workers and 300 routers that start at once converge within 60 s, when each control node has its own processors and gets
+all 6,300 registrations, and what do the leader, `status`, a registry change and a rollout then cost?

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
+	"github.com/gulmora/gulmora/internal/controlapi/workerview"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -106,7 +107,10 @@ func (s *server) produceUpdates(ctx context.Context, request *controlv1.WatchReq
 			continue
 		}
 		if registry := response.GetDesiredState().GetRegistry(); registry != nil {
-			if registrydelta.IsSupported(request.GetBinary().GetClusterVersion()) {
+			if peer.Role == core.RoleWorker {
+				response.DesiredState = controlapi.CloneShallow(response.GetDesiredState())
+				response.DesiredState.Registry = workerview.SelectMembers(registry, peer.Site)
+			} else if registrydelta.IsSupported(request.GetBinary().GetClusterVersion()) {
 				response.DesiredState = s.registries.Compress(response.GetDesiredState(), registryIndex)
 			}
 			registryIndex = registry.GetLogIndex()

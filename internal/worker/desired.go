@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/controlapi/workerview"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -23,6 +25,7 @@ const (
 
 // desiredState keeps the newest desired state from any source.
 type desiredState struct {
+	site    core.SiteName
 	changed wakeup.Signal
 	// applyRegistry receives the registry of each newer state.
 	applyRegistry func(*controlv1.Registry)
@@ -86,6 +89,8 @@ func (d *desiredState) pollControl(
 		received, err := fetch(pollCtx)
 		cancel()
 		if received != nil {
+			// As in HandleState, because a link may take this registry as the base of its deltas.
+			received.Registry = workerview.SelectMembers(received.GetRegistry(), d.site)
 			_ = d.mergeUpdate(received) // It logs the error.
 		} else if ctx.Err() == nil {
 			d.logger.Warn("no router is connected, and control returned no desired state", "error", err)

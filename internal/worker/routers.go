@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
+	"github.com/gulmora/gulmora/internal/controlapi/workerview"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -193,6 +194,8 @@ func (h *linkHandler) HandleState(encoded []byte) error {
 	if err := proto.Unmarshal(encoded, received); err != nil {
 		return fmt.Errorf("decode desired state: %w", err)
 	}
+	// Links share a registry as the base of their deltas, and a router below cluster version 6 sends every member.
+	received.Registry = workerview.SelectMembers(received.GetRegistry(), h.server.site)
 	if err := registrydelta.Expand(received, h.registry); err != nil {
 		return err
 	}

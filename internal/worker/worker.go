@@ -104,7 +104,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 	changed := wakeup.NewSignal()
 	counters := newMetrics(self.Metrics, config.SlotCount)
 	c := components{
-		desired:   &desiredState{changed: changed, applyRegistry: self.ApplyRegistry, getRecord: epochs.GetRecord, logger: self.Logger},
+		desired:   &desiredState{site: self.Config.Site, changed: changed, applyRegistry: self.ApplyRegistry, getRecord: epochs.GetRecord, logger: self.Logger},
 		routers:   newRouterSet(),
 		disk:      &diskmonitor.Monitor{FS: fileSystem, Directory: self.Config.DataDir, Logger: self.Logger, OnChange: changed.Notify},
 		transfers: relay.NewService(self, versions, config.Relay),

@@ -19,6 +19,7 @@ import (
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/model/store"
+	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node"
 )
@@ -34,7 +35,8 @@ const (
 
 // DesiredState is what a node is asked to fetch and seed.
 type DesiredState struct {
-	// Members is the whole fleet. The service keeps the slice, so the caller must not modify it.
+	// Members is the whole fleet on an origin. A worker needs only scheduler.MaxRemoteWorkerCount workers of each other site.
+	// The service keeps the slice, so the caller must not modify it.
 	Members []core.Member
 	// Digests are the versions, the most urgent first. Zero and repeated digests are ignored.
 	Digests []core.Digest
@@ -146,6 +148,21 @@ func (s *Service) isRegistered(name core.NodeName) bool {
 	}
 	_, found := slices.BinarySearchFunc(*members, name, func(member core.Member, name core.NodeName) int { return cmp.Compare(member.Name, name) })
 	return found || slices.ContainsFunc(*members, func(member core.Member) bool { return member.Name == name })
+}
+
+// mayFetch is isRegistered, but also true for another site's worker that may be among those that this worker's members omit.
+// Such a worker connects once the first ones of its site are all lost. The removal of a node revokes its certificate.
+func (s *Service) mayFetch(peer pki.Identity) bool {
+	if s.isRegistered(peer.Name) {
+		return true
+	}
+	knownCount := 0
+	for _, member := range *s.members.Load() {
+		if member.Role == core.RoleWorker && member.Site == peer.Site {
+			knownCount++
+		}
+	}
+	return s.role == core.RoleWorker && peer.Role == core.RoleWorker && peer.Site != s.site && knownCount >= scheduler.MaxRemoteWorkerCount
 }
 
 // Run transfers versions until ctx ends, and then returns nil.

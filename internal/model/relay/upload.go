@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/blockcoder"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
 
@@ -37,7 +38,7 @@ func (s *Service) serveSubscriber(ctx context.Context, conn *transport.Conn) {
 			if err := conn.SetReadDeadline(time.Now().Add(subscriberTimeout)); err != nil {
 				return err
 			}
-			if err := s.receiveFromSubscriber(reader, subscriber); err != nil {
+			if err := s.receiveFromSubscriber(reader, subscriber, conn.Peer); err != nil {
 				return err
 			}
 		}
@@ -57,12 +58,12 @@ func (s *Service) logDisconnection(peer core.NodeName, err error) {
 	log("relay connection ended", "peer", peer, "error", err)
 }
 
-func (s *Service) receiveFromSubscriber(reader *messageReader, subscriber scheduler.Subscriber) error {
+func (s *Service) receiveFromSubscriber(reader *messageReader, subscriber scheduler.Subscriber, peer pki.Identity) error {
 	message, _, err := reader.readMessage()
 	if err != nil {
 		return err
 	}
-	if !s.isRegistered(subscriber.Name) {
+	if !s.mayFetch(peer) {
 		return fmt.Errorf("node %s is not registered", subscriber.Name)
 	}
 	if reject, isReject := message.(scheduler.Reject); isReject {

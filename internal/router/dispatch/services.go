@@ -63,7 +63,7 @@ func newServices(config Config, site core.SiteName, lease Lease, logger *slog.Lo
 	return &services{
 		config: config, site: site, lease: lease, logger: logger, metrics: metrics, recorder: newRecorder(),
 		scheduler: scheduler, prefill: meter, suspects: suspect.NewTable(), publishSuspect: scheduler.sendSuspectUpdate,
-		isSaturated: func() bool { return false },
+		isSaturated: func() bool { return false }, states: statefeed.Feed{Site: site},
 	}
 }
 

@@ -1,10 +1,11 @@
 // Package statefeed passes a router's desired state to the workers of its site.
 //
 // It encodes each state at most once in each form, and needs no lock of the dispatcher. A worker gets
-// the whole registry when its link opens, and afterward deltas. No worker gets the valid API keys.
+// its view of the registry (package workerview) when its link opens, and afterward deltas. No worker gets the valid API keys.
 package statefeed
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +13,8 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
+	"github.com/gulmora/gulmora/internal/controlapi/workerview"
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -20,8 +23,10 @@ type Link interface {
 	SendEncodedState(encoded []byte)
 }
 
-// Feed is safe for concurrent use. Its zero value has no state.
+// Feed is safe for concurrent use. Its zero value, with any Site, has no state.
 type Feed struct {
+	Site core.SiteName
+
 	mutex sync.Mutex
 	// registry is the workers' form of the latest one.
 	registry *controlv1.Registry
@@ -44,7 +49,7 @@ func (f *Feed) Publish(desired *controlv1.DesiredState) {
 	var delta *controlv1.RegistryDelta
 	base := f.registry
 	if base == nil || base.GetLogIndex() != desired.GetRegistry().GetLogIndex() {
-		f.registry = controlapi.CloneShallow(desired.GetRegistry())
+		f.registry = workerview.SelectMembers(cmp.Or(desired.GetRegistry(), &controlv1.Registry{}), f.Site)
 		f.registry.Access = controlapi.ExtractRevocations(f.registry.GetAccess())
 		delta = registrydelta.Compute(base, f.registry)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
+	"github.com/gulmora/gulmora/internal/controlapi/workerview"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/router/statefeed"
@@ -45,7 +46,7 @@ func subscribe(feed *statefeed.Feed, clusterVersion uint32) *lastMessage {
 }
 
 func TestEachWorkerGetsTheSmallestFormThatItReads(t *testing.T) {
-	var feed statefeed.Feed
+	feed := statefeed.Feed{Site: "site00"}
 	feed.Publish(newState(1, 0))
 	earlier, first, second := subscribe(&feed, core.ClusterVersion5), subscribe(&feed, core.ClusterVersion6), subscribe(&feed, core.ClusterVersion6)
 	canceled := &lastMessage{}
@@ -60,6 +61,8 @@ func TestEachWorkerGetsTheSmallestFormThatItReads(t *testing.T) {
 	expanded := first.decode(t)
 	require.NoError(t, registrydelta.Expand(expanded, base))
 	expected := proto.CloneOf(next)
+	expected.Registry = workerview.SelectMembers(expected.GetRegistry(), feed.Site)
+	require.Len(t, expected.GetRegistry().GetMembers(), 200+29*48)
 	expected.Registry.Access.ApiKeys.Keys = nil
 	for _, received := range []*controlv1.DesiredState{expanded, earlier.decode(t), subscribe(&feed, core.ClusterVersion6).decode(t)} {
 		require.True(t, proto.Equal(expected, received))
@@ -77,7 +80,7 @@ func TestEachWorkerGetsTheSmallestFormThatItReads(t *testing.T) {
 func BenchmarkPublish(b *testing.B) {
 	for _, clusterVersion := range []uint32{core.ClusterVersion5, core.ClusterVersion6} {
 		b.Run(fmt.Sprint("cluster_version=", clusterVersion), func(b *testing.B) {
-			var feed statefeed.Feed
+			feed := statefeed.Feed{Site: "site00"}
 			states := []*controlv1.DesiredState{newState(1, 0), newState(2, 1)}
 			feed.Publish(states[1])
 			var link *lastMessage

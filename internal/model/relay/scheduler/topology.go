@@ -15,6 +15,8 @@ const (
 	// minLargeSiteWorkerCount is the size from which a site has an owner for each
 	// stripe, and enough other workers to take over its relay workers' local uploads.
 	minLargeSiteWorkerCount = 48
+	// MaxRemoteWorkerCount is how many of another site's first workers, by rank, a worker must know. The rest do not change its topology.
+	MaxRemoteWorkerCount = minLargeSiteWorkerCount
 	// smallSiteOwnerCount is the number of workers that share the stripes of a smaller site.
 	smallSiteOwnerCount = 2
 )
@@ -228,31 +230,36 @@ func groupBySite(members []core.Member) map[core.SiteName]*site {
 }
 
 // CompareRank orders the workers of a site. While they are healthy, the first ones own the stripes.
-func CompareRank(a, b *core.Member) int { return rankMember(a).compare(rankMember(b)) }
+func CompareRank(a, b *core.Member) int { return GetRank(a.Name).Compare(GetRank(b.Name)) }
 
-type rankedMember struct {
-	hash   uint64
-	member *core.Member
+// Rank is the sort key of CompareRank.
+type Rank struct {
+	hash uint64
+	name core.NodeName
 }
 
-func rankMember(member *core.Member) rankedMember {
-	return rankedMember{xxhash.Sum64String(string(member.Name)), member}
-}
+// GetRank returns the rank of the node called name.
+func GetRank(name core.NodeName) Rank { return Rank{xxhash.Sum64String(string(name)), name} }
 
-func (r rankedMember) compare(other rankedMember) int {
+// Compare is negative if r precedes other, and 0 only for the same name.
+func (r Rank) Compare(other Rank) int {
 	if r.hash != other.hash {
 		return cmp.Compare(r.hash, other.hash)
 	}
-	return cmp.Compare(r.member.Name, other.member.Name)
+	return cmp.Compare(r.name, other.name)
 }
 
 // sortByRank hashes each name once, because every node sorts every site at each change of the membership.
 func sortByRank(members []*core.Member) {
+	type rankedMember struct {
+		rank   Rank
+		member *core.Member
+	}
 	ranked := make([]rankedMember, len(members))
 	for index, member := range members {
-		ranked[index] = rankMember(member)
+		ranked[index] = rankedMember{GetRank(member.Name), member}
 	}
-	slices.SortFunc(ranked, rankedMember.compare)
+	slices.SortFunc(ranked, func(a, b rankedMember) int { return a.rank.Compare(b.rank) })
 	for index := range ranked {
 		members[index] = ranked[index].member
 	}
