@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
 
 func TestPersonalCredentialHasNoFleetDirectory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fleetDirectory, personalDirectory := t.TempDir(), t.TempDir()
 	for _, arguments := range [][]string{
 		{"init", "../../deploy/fleet.yaml", "--dir", fleetDirectory},

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/node"
@@ -261,6 +262,7 @@ func checkOriginRegistersAgain(t *testing.T, isCutOff bool) {
 }
 
 func TestControlNodeThatRestoresABackupWithoutItsEntryRegistersAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCluster(t, 1, func(t *testing.T, c *cluster) {
 		c.startRouter()
 		c.rollOut("v1")

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -66,6 +67,7 @@ func (c *cluster) requireRevocationsInFirstState() {
 }
 
 func TestFirstStateAfterARestoreHasTheRevocationsOfAnyNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, source := range []core.NodeName{"worker", "router", "origin", "control-0", "control-1", "control-2", "unregistered"} {
 		t.Run(string(source), func(t *testing.T) {
 			runWithCluster(t, 3, func(t *testing.T, c *cluster) {
@@ -88,6 +90,7 @@ func TestFirstStateAfterARestoreHasTheRevocationsOfAnyNode(t *testing.T) {
 }
 
 func TestRecoveryWaitsAcrossALeaderChangeForTheRevocationsOfASlowWorker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
 		c.restoreWithLostRevocations("worker")
 		c.startRouter()

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/dashboard/browsertest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/health"
@@ -116,6 +117,7 @@ func TestHandlerIsReadOnlyAndNeedsTheSecretPath(t *testing.T) {
 }
 
 func TestPageFollowsARollout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	page, source := openDashboard(t, 1440)
 	page.WaitForCount("#sites .worker.unreachable", 30)
 	page.WaitForCount("#sites .capacity.passes", 11)
@@ -155,6 +157,7 @@ func TestPageFollowsARollout(t *testing.T) {
 }
 
 func TestPageIsUsableAtPhoneWidthAndWithAKeyboard(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	page, source := openDashboard(t, 390)
 	page.Do(chromedp.KeyEvent(kb.Tab), chromedp.KeyEvent(kb.Tab), chromedp.KeyEvent(kb.Enter))
 	page.WaitForText("#sites .nodes", "ap-southeast-0-worker-29: readyap-southeast-0-worker-30: unreachable")

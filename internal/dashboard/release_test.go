@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/dashboard/browsertest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -46,6 +47,7 @@ func requireOnFirstScreen(t *testing.T, page *browsertest.Page, selectors string
 }
 
 func TestTheFirstScreenShowsTheSharesTheEvidenceAndTheCauseOfARollback(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, width := range []int64{390, 1280} {
 		t.Run(fmt.Sprint(width), func(t *testing.T) {
 			page, source := openDashboard(t, width)
@@ -86,6 +88,7 @@ func TestTheFirstScreenShowsTheSharesTheEvidenceAndTheCauseOfARollback(t *testin
 }
 
 func TestPageSaysWhichWorkersWillSwapAndWhyOthersWillNot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	page, source := openDashboard(t, 1280)
 	source.update(func() {
 		source.status.Rollout, source.rollouts = nil, nil
@@ -100,6 +103,7 @@ func TestPageSaysWhichWorkersWillSwapAndWhyOthersWillNot(t *testing.T) {
 }
 
 func TestAnOpenPageSaysThatARestartHasChangedItsAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var current atomic.Pointer[http.Handler]
 	startHandler := func() string {

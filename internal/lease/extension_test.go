@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/lease/witness"
@@ -164,6 +165,7 @@ func TestHealthyFleetCallsNoWitnessThroughAnElectionAndARestart(t *testing.T) {
 }
 
 func TestExtensionsLastUntilTheLimitAcrossRestartsOfEveryWitness(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFleet(t, 3)
 	f.hasControl = false
 	for _, name := range []string{"s0-a", "s1-a", "s2-a", "s0-a"} {

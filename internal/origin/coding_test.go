@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func TestPushIsCodedAgainstALocalCopyOfARegisteredVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, expectedShare := range map[string]float64{"history": 0.44, "flag": 0.44, "deleted directory": 0.70, "overwritten directory": 0.70, "corrupt origin": 0} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/model/tensor"
@@ -65,6 +66,7 @@ func newFineTunePair(t *testing.T) (base, tuned push.Request) {
 }
 
 func TestCopyBetweenSitesIsCodedAgainstAnOldVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hasLocalBase := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasLocalBase=", hasLocalBase), func(t *testing.T) {
 			runWithFleetInSites(t, threeSites, DefaultConfig(), func(t *testing.T, f *testFleet) {
@@ -91,6 +93,7 @@ func TestCopyBetweenSitesIsCodedAgainstAnOldVersion(t *testing.T) {
 }
 
 func TestEmptiedOriginRefillsWithCodedBlocks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleetInSites(t, threeSites, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		base, tuned := newFineTunePair(t)
 		first, second := f.publishVersion(t, base), f.publishVersion(t, tuned)
@@ -148,6 +151,7 @@ func (f tensorFormat) writeShards(t *testing.T, contents [][]byte, shards ...[]i
 }
 
 func TestEveryFormatIsCodedAfterResharding(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, format := range []tensorFormat{
 		{elementType: tensor.F16, groupElementCount: 1},
 		{elementType: tensor.F32, groupElementCount: 1},

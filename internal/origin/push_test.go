@@ -17,6 +17,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
@@ -109,6 +110,7 @@ func TestPushFailsWithOneDurableCopy(t *testing.T) {
 }
 
 func TestPushUsesAnotherOriginWhenOneIsFull(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 3, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		full := f.origins[0]
 		full.disk.SetFaults(faultdisk.Faults{Full: true})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1"
 	"github.com/gulmora/gulmora/internal/gen/originv1/originv1connect"
@@ -50,6 +51,7 @@ func (f *testFleet) publishAndRemove(t *testing.T, request push.Request) {
 }
 
 func TestTombstoneOfAnotherHistoryDeletesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, lineage := range map[string]*controlv1.Lineage{
 		"new fleet":      {GroupId: 2, Branches: []*controlv1.Branch{{LeaderId: 2}}},
 		"reverted disks": {GroupId: 1, Branches: []*controlv1.Branch{{LeaderId: 2}}},
@@ -73,6 +75,7 @@ func TestTombstoneOfAnotherHistoryDeletesNothing(t *testing.T) {
 }
 
 func TestTombstoneOfOlderStateSparesFetchedCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		request := newRequest(t, "v1", synthetic.Options{})
 		f.publishAndRemove(t, request)
@@ -225,6 +228,7 @@ func TestScrubsDoNotPostponeExpiryOfInterruptedPush(t *testing.T) {
 }
 
 func TestOriginsReplicateVersionThatARecoveryUnregistered(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		backup := f.control.getState().GetRegistry()
 		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
@@ -252,6 +256,7 @@ func TestOriginsReplicateVersionThatARecoveryUnregistered(t *testing.T) {
 }
 
 func TestOriginsReplicateVersionThatWasPushedAgainAfterADiscard(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// The third origin gets no upload, and so learns of the second push only from the registry or its peers.
 	runWithFleetInSites(t, threeSites, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		backup, request := f.control.getState().GetRegistry(), newRequest(t, "v1", synthetic.Options{})
@@ -312,6 +317,7 @@ func TestReplacingEachOriginKeepsAnUnregisteredVersion(t *testing.T) {
 }
 
 func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
 		time.Sleep(10 * time.Second)
@@ -345,6 +351,7 @@ func TestEmptyOriginIsNotReadyWhileAnotherHidesItsCopies(t *testing.T) {
 }
 
 func TestEmptyOriginWaitsForASilentPeerUnlessTheLeaderConfirmsItsRegistry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, status := range map[string]*controlv1.Status{
 		"reverted group":     {ChangeIndex: 1, HistoryState: controlv1.HistoryState_HISTORY_STATE_LOST},
 		"stale control node": {ChangeIndex: 2, HistoryState: controlv1.HistoryState_HISTORY_STATE_CONFIRMED},
@@ -418,6 +425,7 @@ func TestEmptyOriginWaitsForAnUnregisteredVersionThatItsPeerIsVerifying(t *testi
 }
 
 func TestRestartedOriginOfARecoveredFleetWaitsForASilentPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		stale, holder := f.origins[0], f.origins[1]
 		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{Seed: 1}))
@@ -442,6 +450,7 @@ func TestRestartedOriginOfARecoveredFleetWaitsForASilentPeer(t *testing.T) {
 }
 
 func TestRefillMarkerRemainsUntilTheRegisteredVersionsAreComplete(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		empty := f.origins[0]
 		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
@@ -472,6 +481,7 @@ func TestEmptyOriginCeasesToBeReadyOnceTheHistoryProvesLost(t *testing.T) {
 }
 
 func TestOriginThatKeptItsDiskWaitsForASilentPeerWhileTheHistoryIsLost(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))
 		time.Sleep(10 * time.Second)

@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
 
 func TestOriginRepairsItsDiskAfterRestart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, diskState := range []string{"empty", "old", "corrupt"} {
 		t.Run(diskState, func(t *testing.T) {
 			runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
@@ -40,6 +42,7 @@ func TestOriginRepairsItsDiskAfterRestart(t *testing.T) {
 }
 
 func TestScrubRepairsRunningOrigin(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	config := DefaultConfig()
 	config.ScrubInterval = 100 * time.Millisecond
 	runWithFleet(t, 2, config, func(t *testing.T, f *testFleet) {
@@ -66,6 +69,7 @@ func TestRepeatedPushRepairsBlockThatEveryOriginLost(t *testing.T) {
 }
 
 func TestOriginWithAHungDiskIsNotReady(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		origin := f.origins[0]
 		f.publishVersion(t, newRequest(t, "v1", synthetic.Options{Seed: 1}))

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 )
@@ -42,6 +43,7 @@ func (c *fakeControl) removeMember(name string) {
 }
 
 func TestOriginDistrustsAnswersFromBeforeARecovery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	recoverGroup := func(f *testFleet) { f.control.finishRecovery() }
 	removeOrigin := func(f *testFleet) { f.control.removeMember("origin3") }
 	revertGroup := func(f *testFleet) {
@@ -71,6 +73,7 @@ func TestOriginDistrustsAnswersFromBeforeARecovery(t *testing.T) {
 }
 
 func TestOriginsStayReadyThroughARecoveryWithOneSilentPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithSilentOrigins(t, 1, func(t *testing.T, f *testFleet) {
 		f.control.finishRecovery()
 		time.Sleep(20 * time.Second)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/pki"
 )
 
@@ -150,6 +151,7 @@ func TestExpiryIsThatOfTheFirstCertificateOfTheChainToExpire(t *testing.T) {
 }
 
 func TestExpiredAuthorityRenewsNothingButCanBeReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fleet, afterExpiry := newExampleFleet(t), time.Now().AddDate(21, 0, 0).Round(0)
 	expected := readFiles(t, fleet.directory)
 	bubble.Run(t, func(t *testing.T) {

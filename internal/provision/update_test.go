@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
 )
@@ -48,6 +49,7 @@ func (f exampleFleet) loadCluster(t *testing.T) *clusterfile.File {
 }
 
 func TestConcurrentCommandsLoseNoChange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fleet := newExampleFleet(t)
 	const addedCount = 50
 	initial := fleet.loadCluster(t)
@@ -112,6 +114,7 @@ func TestInitializeWritesNothingPastALimit(t *testing.T) {
 }
 
 func TestRemovedNodeLeavesTheInstallListAndKeepsItsFiles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fleet := newExampleFleet(t)
 	require.NoError(t, fleet.addWorker("added"))
 	ownFile := filepath.Join(GetNodeDirectory(fleet.directory, "added"), "notes")

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router"
@@ -63,6 +64,7 @@ func TestSteadyReaderGetsALargeResponseThroughAShutdown(t *testing.T) {
 }
 
 func TestUsageRecordOfACutResponseHasTheCause(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		fleet.serveStreams(sendLargeResponse)
 		unread := east.sendChat(unstreamedChat)
@@ -77,6 +79,7 @@ func TestUsageRecordOfACutResponseHasTheCause(t *testing.T) {
 }
 
 func TestUnreadResponsesCountAgainstTheirKeysMemory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	configure := func(config *router.Config) { config.Limits.RequestMemory = 4 * largeResponseSize }
 	runForEachProtocol(t, configure, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		fleet.serveStreams(sendLargeResponse)
@@ -121,6 +124,7 @@ func TestUnreadResponseBeyondTheMemoryLimitRefusesNoOtherKey(t *testing.T) {
 }
 
 func TestLargeEventsDoNotFailAClientThatReads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		stream, response := fleet.openStream(east)
 		texts := []string{strings.Repeat("a", 8<<20), strings.Repeat("b", 8<<20), "c", "d"}

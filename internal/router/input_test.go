@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/router"
 )
@@ -93,6 +94,7 @@ func TestSlowReaderGetsErrorAndDelaysNoOtherStream(t *testing.T) {
 }
 
 func TestClientThatNeverReadsIsDisconnected(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	shortenTimeout := func(config *router.Config) { config.Limits.WriteTimeout = 500 * time.Millisecond }
 	runForEachProtocol(t, shortenTimeout, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		stream, response := fleet.openStream(east)

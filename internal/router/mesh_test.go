@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -65,6 +66,7 @@ func TestRouterReplacesPeersThatStayConnectedAndOfferNothing(t *testing.T) {
 }
 
 func TestRouterReplacesStoppingPeersWhileTheyStillServe(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		const withdrawalDelay = 3 * time.Second
 		fleet.addWorker("west", 4)
@@ -79,6 +81,7 @@ func TestRouterReplacesStoppingPeersWhileTheyStillServe(t *testing.T) {
 }
 
 func TestRouterReplacesFrozenPeersBeforeTheirLinksTimeOut(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		fleet.addWorker("west", 4)
 		east, west := fleet.addRouters()
@@ -99,6 +102,7 @@ func TestRouterReplacesFrozenPeersBeforeTheirLinksTimeOut(t *testing.T) {
 }
 
 func TestReplacementPeerKeepsItsStreamsAndThenCloses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
 		fleet.addWorker("west", 4)
 		east, west := fleet.addRouters()
@@ -123,6 +127,7 @@ func TestReplacementPeerKeepsItsStreamsAndThenCloses(t *testing.T) {
 }
 
 func TestQuarantineReachesRoutersThatHaveNoLinkToItsSource(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, sourceWorkerCount := range map[string]int{"source with workers": 3, "source without workers": 0} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, func(t *testing.T, fleet *testFleet) {

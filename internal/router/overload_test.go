@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 )
 
 func TestStalledUploadsReserveOnlyWhatHasArrived(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachProtocol(t, limitRequestTo4MiB, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		fleet.serveStreams(sendGreeting)
 		for range 64 {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -73,6 +74,7 @@ func TestEngineErrorsReachTheClientButNoLog(t *testing.T) {
 }
 
 func TestEveryEndpointAndALargeRequestAndResponse(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runLocalAndSpilled(t, func(t *testing.T, fleet *testFleet, site core.SiteName) {
 		east := fleet.addSites(site)
 		imageSizes := map[workerv1.Endpoint]int{workerv1.Endpoint_ENDPOINT_CHAT_COMPLETIONS: 20e6}
@@ -133,6 +135,7 @@ func TestStreamResumesAtASiteWhereItsVersionIsDraining(t *testing.T) {
 }
 
 func TestRequestThatCrashesEnginesCostsTheFleetTwo(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		for _, site := range []core.SiteName{"east", "east", "east", "west", "west"} {
 			fleet.addWorker(site, 4)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
@@ -109,6 +110,7 @@ func TestConversationStaysOnOneWorkerThroughEitherRouter(t *testing.T) {
 }
 
 func TestLaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const workerCount, slotCount, conversationCount, turnCount = 8, 32, 300, 2000
 	runWithTrackedFleet(t, func(t *testing.T, fleet *trackedFleet) {
 		fleet.addTrackedWorkers("east", workerCount, slotCount, largeCapacity)

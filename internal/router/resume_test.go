@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/router/routertest"
@@ -45,6 +46,7 @@ func requireAssignment(t *testing.T, stream *routertest.Stream, epoch uint64, ve
 }
 
 func TestStreamResumesAfterWorkerFault(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	faults := map[string]func(*routertest.Stream){
 		"crash":          func(stream *routertest.Stream) { stream.Worker.Stop() },
 		"freeze":         func(stream *routertest.Stream) { stream.Worker.IsFrozen.Store(true) },
@@ -142,6 +144,7 @@ func TestStreamTimeout(t *testing.T) {
 }
 
 func TestConcurrentStreamsSurviveRandomFailures(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const streamCount, tokenCount = 300, 50
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		for _, site := range []core.SiteName{"east", "east", "west", "west"} {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -30,6 +31,7 @@ func (f *testFleet) sendTopic(ingress *testRouter, topic int) *routertest.Worker
 }
 
 func TestUnavailableWorkerGetsNoRequest(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, makeUnavailable := range map[string]func(*testFleet, *routertest.Worker){
 		"loading": func(_ *testFleet, worker *routertest.Worker) {
 			worker.SetVersions(controlv1.VersionState_VERSION_STATE_LOADING, "v1")

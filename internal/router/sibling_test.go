@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -106,6 +107,7 @@ func (s *sharedSite) startLoad(target *testRouter, keyName string, utilization f
 }
 
 func TestRoutersOfAFullSiteShareItsSlots(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		site := startSharedSite(fleet)
 		early := site.startLoad(site.first, "normal", 3)
@@ -118,6 +120,7 @@ func TestRoutersOfAFullSiteShareItsSlots(t *testing.T) {
 }
 
 func TestHighPriorityPrecedesTheQueueOfAnotherRouter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		site := startSharedSite(fleet)
 		site.startLoad(site.first, "normal", 3)
@@ -129,6 +132,7 @@ func TestHighPriorityPrecedesTheQueueOfAnotherRouter(t *testing.T) {
 }
 
 func TestSiteOfSmallWorkersSeldomRepeatsALowPriorityPrefill(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		site := startSharedSite(fleet)
 		low := site.startLoad(site.first, "low", 2)
@@ -140,6 +144,7 @@ func TestSiteOfSmallWorkersSeldomRepeatsALowPriorityPrefill(t *testing.T) {
 }
 
 func TestRoutersSeldomRaceForTheIdleSlotsOfLowPriority(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		const routerCount = 6
 		fleet.logger = slog.New(slog.DiscardHandler)
@@ -168,6 +173,7 @@ func countAttempts(routers []*testRouter) (attemptCount, retryCount int) {
 }
 
 func TestSiteServesInOrderOfArrivalWhateverTheRouter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		fleet.logger = slog.New(slog.DiscardHandler)
 		fleet.addRealWorkers("east", 3, 1)
@@ -203,6 +209,7 @@ func TestSiteServesInOrderOfArrivalWhateverTheRouter(t *testing.T) {
 }
 
 func TestRoutersOfAFullSiteSendFewRequestsThatAreRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		site := startSharedSite(fleet)
 		routers := []*testRouter{site.first, site.second, fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("east"), fleet.addRouter("east")}

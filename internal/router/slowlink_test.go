@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/memnet"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/routertest"
@@ -23,6 +24,7 @@ func (f *testFleet) addSpillingRouter(bytesPerSecond int64) *testRouter {
 }
 
 func TestShortRequestsPassALargeResponseOnASpillLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		const bytesPerSecond = 8 << 20
 		east, text := fleet.addSpillingRouter(bytesPerSecond), strings.Repeat("x", 3*bytesPerSecond)
@@ -110,6 +112,7 @@ func TestBacklogOfASpillLinkEndsNoStream(t *testing.T) {
 }
 
 func TestStreamThatOutrunsASpillLinkArrivesWholeAndLetsOthersPass(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		// The transfer lasts longer than token_timeout.
 		const bytesPerSecond, tokenSize, tokenCount = 128 << 10, 8 << 10, 1280

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/release"
@@ -42,6 +43,7 @@ func (f *fixture) listLoads(version *controlv1.Version, kind controlv1.LoadKind)
 }
 
 func TestSwappedEngineServesOnlyOnceTheTableHasItsFingerprint(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		isStale        bool
 		decide         func(*fixture, *controlv1.Version, *controlv1.EngineLoad)

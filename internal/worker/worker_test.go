@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -169,6 +170,7 @@ func TestSpareVersionYieldsDiskSpaceButRequiredOnesDoNot(t *testing.T) {
 }
 
 func TestFailedPreloadStopsCountingTowardTheGate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newSocketFixture(t, func(config *Config) {
 		limitToOneVersion(config)
 		config.Engine.Type, config.Engine.OpenAI.Command = EngineOpenAI, enginetest.GetLlamaCommand(t)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/topology"
@@ -48,6 +49,7 @@ func (f fleet) getFirstSiteSlots() int64 {
 }
 
 func TestDeadEphemeralWorkerCountsUntilItsReplacementIsReady(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	token, addresses, expectedSlots := f.createToken("1h"), nodetest.ReserveAddresses(t, 5), f.getFirstSiteSlots()

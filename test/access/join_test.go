@@ -17,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -47,6 +48,7 @@ func (f fleet) newClient(credentials *pki.Credentials, err error) *client.Client
 }
 
 func TestFiftyWorkersJoinDuringARollout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const workerCount = 50
 	f := startFleet(t, 3, withSetting(core.RoleWorker, "engine.fake.load_delay", "2s"))
 	f.run("model push %s --name v2", f.generateWeights())
@@ -167,6 +169,7 @@ func TestJoinedWorkerRenewsItsCertificateUntilItIsRemoved(t *testing.T) {
 }
 
 func TestWorkerNamedOperatorDoesNotBlockThatCredentialsRevocation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	admin := f.issueCredential("alice", "admin")
@@ -200,6 +203,7 @@ func TestWorkerThatIsStoppedDuringARestoreReturnsAsEphemeral(t *testing.T) {
 }
 
 func TestJoinRefusesAnUnprintableAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	f.requireFailure("unprintable character", "join --no-start --token-file %s --name joined --address %s --dir %s", f.createToken("1h").path, "[::1%\x1bc]:1", t.TempDir())

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/statefile"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/provision"
@@ -50,6 +51,7 @@ func (f fleet) killAndErase(node clusterfile.Node) {
 }
 
 func TestConcurrentKeyCommandsReachEveryRouter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	secrets := make([][]byte, 10)
@@ -81,6 +83,7 @@ func TestConcurrentKeyCommandsReachEveryRouter(t *testing.T) {
 }
 
 func TestRestoreKeepsLaterKeysAndRevocations(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 3, func(layout *topology.Topology) { layout.LeaseTTL = 5 * time.Second })
 	alice, bob, backup := f.issueCredential("alice", "admin"), f.issueCredential("bob", "admin"), filepath.Join(t.TempDir(), "backup")
@@ -110,6 +113,7 @@ func TestRestoreKeepsLaterKeysAndRevocations(t *testing.T) {
 }
 
 func TestRevocationsThatOnlyWorkersKnowOutlastARestore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 3, func(layout *topology.Topology) { layout.LeaseTTL = 5 * time.Second })
 	bob, secret, backup := f.issueCredential("bob", "admin"), f.run("key create web"), filepath.Join(t.TempDir(), "backup")

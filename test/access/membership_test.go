@@ -14,6 +14,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/node/launch"
@@ -23,6 +24,7 @@ import (
 )
 
 func TestRegistryFollowsAnEditedDescription(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	addresses, directory := nodetest.ReserveAddresses(t, 3), f.File.FleetDirectory
@@ -58,6 +60,7 @@ func TestRegistryFollowsAnEditedDescription(t *testing.T) {
 }
 
 func TestDrainNeedsConfirmationForTheLastCapacityAndCanWait(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// A resumable stream would leave the drained worker at once.
 	f := startFleet(t, 1, withSetting(core.RoleWorker, "engine.fake.resumable", false))
@@ -91,6 +94,7 @@ func TestDrainNeedsConfirmationForTheLastCapacityAndCanWait(t *testing.T) {
 }
 
 func TestDrainWaitOutlastsARoutersLease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
 	f.run("node drain site1-router1 --wait")
@@ -99,6 +103,7 @@ func TestDrainWaitOutlastsARoutersLease(t *testing.T) {
 }
 
 func TestDrainWaitOutlastsTheLeaseOfAnUnreachableRouter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
 	f.waitForKey(f.File.APIKey, true)
@@ -108,6 +113,7 @@ func TestDrainWaitOutlastsTheLeaseOfAnUnreachableRouter(t *testing.T) {
 }
 
 func TestDrainWaitForAWorkerOutlastsTheLeaseOfACutOffRouter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
 	f.waitForKey(f.File.APIKey, true)
@@ -118,6 +124,7 @@ func TestDrainWaitForAWorkerOutlastsTheLeaseOfACutOffRouter(t *testing.T) {
 }
 
 func TestDrainWaitForAWorkerSkipsADeadRouterWithoutALease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1, func(layout *topology.Topology) { layout.LeaseTTL = 10 * time.Second })
 	f.waitForKey(f.File.APIKey, true)
@@ -140,6 +147,7 @@ func TestDrainWaitForAWorkerSkipsADeadRouterWithoutALease(t *testing.T) {
 }
 
 func TestWaitFollowsTheRegistry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	f.requireFailure("is not registered", "node wait unknown --timeout 1s")
@@ -159,6 +167,7 @@ func TestWaitFollowsTheRegistry(t *testing.T) {
 }
 
 func TestWaitForADrainedRouterEndsOnceItRuns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	f.run("site drain site2")
@@ -169,6 +178,7 @@ func TestWaitForADrainedRouterEndsOnceItRuns(t *testing.T) {
 }
 
 func TestRepeatedAddKeepsTheEarlierFlags(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	address, directory := nodetest.ReserveAddresses(t, 1)[0], t.TempDir()
@@ -181,6 +191,7 @@ func TestRepeatedAddKeepsTheEarlierFlags(t *testing.T) {
 }
 
 func TestRemovalOfANodeThatARecoveryMayStillRegisterFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -198,6 +209,7 @@ func TestRemovalOfANodeThatARecoveryMayStillRegisterFails(t *testing.T) {
 }
 
 func TestRemovedNodeStaysOutAlthoughItWasNeverRegistered(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	f.run("site drain site2")
@@ -227,6 +239,7 @@ func TestRemovedNodeStaysOutAlthoughItWasNeverRegistered(t *testing.T) {
 }
 
 func TestRemovalOfTheLastReadyOriginNeedsConfirmation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	origins := f.File.NodesWithRole(core.RoleOrigin)
@@ -238,6 +251,7 @@ func TestRemovalOfTheLastReadyOriginNeedsConfirmation(t *testing.T) {
 }
 
 func TestEphemeralWorkerReturnsAlthoughItsConfiguredControlNodesAreGone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	directory, addresses := t.TempDir(), nodetest.ReserveAddresses(t, 2)
@@ -257,6 +271,7 @@ func TestEphemeralWorkerReturnsAlthoughItsConfiguredControlNodesAreGone(t *testi
 }
 
 func TestRemovalOfAControlNodeReturnsOnlyOnceItHasNoVote(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 3)
 	controls := f.File.NodesWithRole(core.RoleControl)

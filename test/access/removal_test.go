@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
@@ -47,6 +48,7 @@ func (f fleet) checkHealthOfAll(dialer *transport.Dialer, excluded core.NodeName
 
 // A control node's certificate is the one that every role admits.
 func TestRemovedNodeIsRefusedEverywhereAlsoAfterItsNameReturns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 3)
 	removed := f.File.MembersWithRole(core.RoleControl)[2]
@@ -64,6 +66,7 @@ func TestRemovedNodeIsRefusedEverywhereAlsoAfterItsNameReturns(t *testing.T) {
 
 // The router is the workers' only source of the registry, and keeps running.
 func TestWorkersRefuseTheRemovedOnlyRouterOfTheirSite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	f.run("node remove site1-router1")
@@ -74,6 +77,7 @@ func TestWorkersRefuseTheRemovedOnlyRouterOfTheirSite(t *testing.T) {
 }
 
 func TestRemovedWorkerJoinsAgainWithANewKeyAndServes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	token, directory, address := f.createToken("1h"), t.TempDir(), nodetest.ReserveAddresses(t, 1)[0]

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/net/pki"
@@ -23,6 +24,7 @@ import (
 )
 
 func TestRotationReplacesTheKeyOfAJoinedWorker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1, withSetting(core.RoleControl, "worker_certificate_lifetime", "10m"))
 	directory, address := t.TempDir(), nodetest.ReserveAddresses(t, 1)[0]
@@ -97,6 +99,7 @@ func TestRunningEphemeralWorkerFollowsARotationWithANewKey(t *testing.T) {
 }
 
 func TestRotationNamesAnEphemeralWorkerThatStopsDuringItsWait(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := startFleet(t, 1)
 	stop := f.start("join --ephemeral --token-file %s --name spot --address %s --dir %s", f.createToken("1h").path, nodetest.ReserveAddresses(t, 1)[0], t.TempDir())

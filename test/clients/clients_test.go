@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 )
 
@@ -72,6 +73,7 @@ func TestNodeClient(t *testing.T) {
 }
 
 func TestCurl(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	lab := startLab(t, "curl")
 	postChat := func(pending *reaction, fields string, flags ...string) string {
 		return lab.runClient(pending, "curl", append(flags, "--silent", "--show-error", "--no-buffer", "--include",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/test/deployment/deploymenttest"
 )
 
@@ -36,6 +37,7 @@ nodes:
 }
 
 func TestStageNodeNeverReplacesTheKeyOfAJoinedWorker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	w := newStagingWorkstation(t, "data")
 	w.RunScript(`mkdir -p machines/worker/etc/gulmora
 		cp -r fleet/nodes/worker machines/worker/etc/gulmora
@@ -50,6 +52,7 @@ func TestStageNodeNeverReplacesTheKeyOfAJoinedWorker(t *testing.T) {
 }
 
 func TestStageNodeInstallsOnlyACompleteFoundingState(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	w := newStagingWorkstation(t, "data")
 	require.Contains(t, w.RunScript(`cp -r fleet copy
 		touch fleet/.founding

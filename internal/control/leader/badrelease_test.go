@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -135,6 +136,7 @@ func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
 }
 
 func TestLongerAnswersDoNotPermitShedding(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, anonymousShare := range []float64{0, 1} {
 		t.Run(fmt.Sprint(anonymousShare), func(t *testing.T) {
 			t.Parallel()
@@ -154,6 +156,7 @@ func TestLongerAnswersDoNotPermitShedding(t *testing.T) {
 }
 
 func TestSlowFirstTokenDoesNotPermitShedding(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := newLoadOptions(0.25, 1)
 	options.loadTime, options.firstTokenDelay, options.samplesAttempts = restartTime, 20*time.Second, true
@@ -204,6 +207,7 @@ func TestUrgentRollbackWaitsForAVersionThatHasNotServed(t *testing.T) {
 }
 
 func TestUrgentRollbackToAVersionThatHasServedCommitsAtOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newLoadedFleet(t, newLoadOptions(0.3, 0))
 	f.forceVersion("v2")
 	f.forceVersion("v3")
@@ -212,6 +216,7 @@ func TestUrgentRollbackToAVersionThatHasServedCommitsAtOnce(t *testing.T) {
 }
 
 func TestRetriesOfAVersionThatLoadsNowhereAreRare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, newLoadOptions(0.4, 1))
 	f.setFailingVersion("v2")
@@ -239,6 +244,7 @@ func TestRolloutRecoversAlthoughItsRemainingWorkerIsFaulty(t *testing.T) {
 }
 
 func TestOneFaultyWorkerDoesNotBlockARollout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, utilization := range []float64{0, 0.5, 0.85} {
 		options := loadOptions{workerCounts: []int{4, 4, 4}, slotCount: 64, utilization: utilization, loadTime: 3 * time.Second}
 		t.Run(fmt.Sprint("preview at ", utilization), func(t *testing.T) {
@@ -270,6 +276,7 @@ func TestOneFaultyWorkerDoesNotBlockARollout(t *testing.T) {
 }
 
 func TestVersionThatFailsInSomeSitesMovesNoClient(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, siteSize := range []int{4, 20} {
 		for _, anonymousShare := range []float64{0, 1} {
 			for _, utilization := range []float64{0.1, 0.6, 0.8} {

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -24,6 +25,7 @@ func (f *loadedFleet) countMovedCohorts() int {
 }
 
 func TestCanaryNeitherMovesMoreCohortsNorOverloadsTheOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, edit := range map[string]func(*loadOptions){
 		"many IDs":             func(*loadOptions) {},
 		"one busy ID":          func(o *loadOptions) { o.busyClientShare = 1 },
@@ -72,6 +74,7 @@ func TestStalledCanaryOutlastsAChangeOfLeaderBetweenRequestsWithIDs(t *testing.T
 }
 
 func TestSheddingKeepsTheCanary(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, options := range []loadOptions{{utilization: 0.95, loadTime: time.Minute}, {utilization: 0.85, loadTime: restartTime, anonymousShare: 0.8}} {
 		options.workerCounts, options.slotCount = []int{2, 2, 2}, 32
 		f := newLoadedFleet(t, options)
@@ -83,6 +86,7 @@ func TestSheddingKeepsTheCanary(t *testing.T) {
 }
 
 func TestSheddingReloadsEachWorkerOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, flag := range []string{"urgent", "accept_shedding"} {
 		t.Run(flag, func(t *testing.T) {
 			runOnFleetShapes(t, []float64{0.85}, func(t *testing.T, options loadOptions) {
@@ -127,6 +131,7 @@ func TestLightLoadOnWorkersOfTwoSlotsIsNoStall(t *testing.T) {
 }
 
 func TestFullSmallFleetRollsBackOrShowsItsStall(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, utilization := range []float64{0.75, 0.8, 0.85, 0.9} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(utilization, seed), func(t *testing.T) {
@@ -155,6 +160,7 @@ func TestFullSmallFleetRollsBack(t *testing.T) {
 }
 
 func TestRollbackKeepsItsEarlyReleaseThroughALongDrain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -172,6 +178,7 @@ func TestRollbackKeepsItsEarlyReleaseThroughALongDrain(t *testing.T) {
 }
 
 func TestWavesOnFourFullWorkersRefuseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, loadOptions{workerCounts: []int{2, 2}, slotCount: 16, utilization: 0.8, loadTime: 20 * time.Second, meanDuration: 4 * time.Second, seed: 61})
 	f.execute(startV2)

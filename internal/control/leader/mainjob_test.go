@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 // mainJob is the first two rollouts of scenarios/main-job-restarts.yaml in the queueing model.
@@ -114,6 +116,7 @@ func TestMeasureMainJob(t *testing.T) {
 }
 
 func TestFaultsAddAtMostAQuarterToTheMainJob(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	job := newMainJob(slices.Repeat([]int{5}, 12), 100, 51*time.Second, 52*time.Second)
 	healthyTime, healthy := job.run(t, jobFaults{})

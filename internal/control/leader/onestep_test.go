@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 // newSmallSwapOptions is newSwapOptions on half as many workers.
@@ -17,6 +19,7 @@ func newSmallSwapOptions(utilization float64) loadOptions {
 }
 
 func TestSwapsMoveAllClientsInOneStep(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		edit                       func(*loadOptions)
 		maxDuration, maxFirstToken time.Duration
@@ -86,6 +89,7 @@ func TestClientsFollowAPassedCanaryInOneStep(t *testing.T) {
 }
 
 func TestVersionThatLoadsSlowerThanForecastRefusesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, newSmallSwapOptions(0.65))
 	for _, worker := range f.workers {
@@ -98,6 +102,7 @@ func TestVersionThatLoadsSlowerThanForecastRefusesNothing(t *testing.T) {
 }
 
 func TestFleetWithoutASpareWorkerMovesInSmallWaves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4, 4}, slotCount: 128, utilization: 0.87, loadTime: 15 * time.Second})
 	result := f.measureCutover(startV2)
@@ -107,6 +112,7 @@ func TestFleetWithoutASpareWorkerMovesInSmallWaves(t *testing.T) {
 }
 
 func TestRestartsOfThreeMinutesTakeThreeRounds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := newSwapOptions(0.65)
 	options.loadTime, options.anonymousShare, options.prefillShare = restartTime, 0, 0
@@ -200,6 +206,7 @@ func TestMeasureCutoverFaults(t *testing.T) {
 }
 
 func TestEstimateIsStableDuringABake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := newSwapOptions(0.62)
 	options.anonymousShare, options.loadTime = 0, 30*time.Second
@@ -235,6 +242,7 @@ func TestSiteThatPassesTheGateBeforeItsInspectionSwapsInTheFirstRound(t *testing
 }
 
 func TestEstimateDuringABakeDoesNotFollowTheNoiseOfASmallFleet(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, loadOptions{workerCounts: []int{4, 4, 4}, slotCount: 24, utilization: 0.68, loadTime: 30 * time.Second})
 	f.execute(`start_rollout {version: "v2" options {canary_share: 0.05 bake {seconds: 600}}}`)

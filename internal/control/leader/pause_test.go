@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 func TestAPausedRolloutKeepsItsCohortsAndCapacityAcrossALeaderChange(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, command := range []string{`resume_rollout {}`, undo} {
 		f := newLoadedFleet(t, newLoadOptions(0.65, 0))
 		f.execute(startV2)

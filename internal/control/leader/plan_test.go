@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
 func TestRollbackAfterEveryLeaseHasLapsedWaitsForLoadedWorkers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// The sites return at each step of a plan's lifetime.
 	for stepCount := range time.Duration(5) {
 		f := newLoadedFleet(t, newLoadOptions(0.28, 1))

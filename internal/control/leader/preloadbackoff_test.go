@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 func TestPeaksOfAConstantLoadCancelNoLoadsOfACanary(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, options := range map[string]loadOptions{
 		"short restarts": {workerCounts: []int{4, 4, 4}, utilization: 0.8, loadTime: 30 * time.Second, seed: 2},
 		"long restarts":  {workerCounts: []int{4, 4, 4}, utilization: 0.7, loadTime: restartTime},
@@ -33,6 +36,7 @@ func TestPeaksOfAConstantLoadCancelNoLoadsOfACanary(t *testing.T) {
 }
 
 func TestRolloutAtTheLimitOfItsLoadRarelyReloadsWorkers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, loadOptions{workerCounts: []int{1, 1, 1}, slotCount: 32, utilization: 0.72, loadTime: 20 * time.Second, anonymousShare: 1, seed: 1})
 	f.execute(startV2)
@@ -44,6 +48,7 @@ func TestRolloutAtTheLimitOfItsLoadRarelyReloadsWorkers(t *testing.T) {
 }
 
 func TestRolloutAtTheLimitOfItsLoadLetsRestartingWorkersFinish(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, loadOptions{
 		workerCounts: slices.Repeat([]int{5}, 11), slotCount: 16, utilization: 0.68, loadTime: 30 * time.Second, meanDuration: 5 * time.Second, anonymousShare: 1,

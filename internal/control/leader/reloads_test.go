@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 func TestNextLeaderKnowsThatLoadsExceedTheirForecasts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const loadTime, extraLoadTime = 4 * time.Second, 40 * time.Second
 	for _, electionOffset := range []time.Duration{-2 * time.Second, 4 * time.Second, 31 * time.Second} {
 		t.Run(fmt.Sprint(electionOffset), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -50,6 +51,7 @@ func TestRestartingWorkerDoesNotHideStall(t *testing.T) {
 }
 
 func TestRollbackOutlastsTheDeadline(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for command, deadline := range map[string]time.Duration{undo: leader.DefaultConfig().RolloutDeadline, `undo_rollout {options {deadline {seconds: 30}}}`: 30 * time.Second} {
 		f := startBakingFleet(t, `canary_share: 0.01 bake {seconds: 20}`, new(slices.Repeat(servedOutcome, 20)))

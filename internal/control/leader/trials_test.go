@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -29,6 +30,7 @@ func (f *loadedFleet) requireStallInSite(current, version, command string, siteI
 }
 
 func TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, options := range map[string]loadOptions{
 		"idle":       {workerCounts: []int{1, 1, 1}, loadTime: 20 * time.Second},
 		"swaps":      {workerCounts: []int{1, 1, 1}, utilization: 0.5, loadTime: 2 * time.Second, anonymousShare: 1},
@@ -168,6 +170,7 @@ func TestRestartingWorkerDoesNotDelayTheTrialOfItsSite(t *testing.T) {
 }
 
 func TestStuckLoadDoesNotKeepTheAssignments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, loadOptions{workerCounts: []int{3, 3}, slotCount: 16, utilization: 0.1, loadTime: 20 * time.Second, meanDuration: time.Second, anonymousShare: 1})
 	f.workers[0].extraLoadTime = 24 * time.Hour

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -36,6 +37,7 @@ func (s *site) countAssignments(version string) (workerCount int) {
 }
 
 func TestWavesRefuseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, edit := range map[string]func(*loadOptions){
 		"equal sites":            func(*loadOptions) {},
 		"two workers a site":     func(o *loadOptions) { o.workerCounts, o.utilization = []int{2, 2, 2}, 0.55 },
@@ -116,6 +118,7 @@ func TestQueueCoversAStepThatHasNoWavesAndNoSpareSlots(t *testing.T) {
 }
 
 func TestCommandsAtAnyInstantRefuseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const stageV3 = `start_rollout {version: "v3" options {stage_only: true}}`
 	// A rollback takes the fastest plan, and after the last wave that plan queues requests.
 	withQueueing := newLoadOptions(0.62, 0)

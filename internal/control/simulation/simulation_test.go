@@ -19,6 +19,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
@@ -43,6 +44,7 @@ func listFaultNames() []string {
 }
 
 func TestSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	total := runSeeds(t, *seedCount, listFaultNames())
 	if *seedCount >= defaultSeedCount && *faultNames == "" {
@@ -51,6 +53,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestQuorumLossInEveryRolloutPhase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	total := runSeeds(t, defaultSeedCount/2, []string{"quorum loss in a rollout phase"})
 	for _, phase := range listRolloutPhases() {
@@ -110,6 +113,7 @@ func requireCoverage(t *testing.T, total Statistics) {
 }
 
 func TestReplay(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	if *replaySeed != 0 {
 		_, err := Run(*replaySeed, t.Output(), listFaultNames()...)
@@ -132,6 +136,7 @@ func TestReplay(t *testing.T) {
 // TestFailoverTime measures virtual time from the leader's crash until a new
 // leader has committed an entry, with the default configuration.
 func TestFailoverTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, minRoundTrip := range []time.Duration{80 * time.Millisecond, 250 * time.Millisecond} {
 		var durations []time.Duration
@@ -172,6 +177,7 @@ func measureReleaseOutcome(t *testing.T, runCount uint64, minRoundTrip time.Dura
 }
 
 func TestUrgentFailoverTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	durations := measureReleaseOutcome(t, *seedCount/4, 250*time.Millisecond, func(_ *world, leader *controlNode) { leader.crashProcess() })
 	require.Less(t, slices.Max(durations), 1200*time.Millisecond)
@@ -179,6 +185,7 @@ func TestUrgentFailoverTime(t *testing.T) {
 
 // A leader that returns in mid-election must not make that election fail: routers refuse requests after 3 s.
 func TestEarlyActivationEndsUnderAThrottledLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	durations := measureReleaseOutcome(t, *seedCount/2, 80*time.Millisecond, func(w *world, leader *controlNode) {
 		w.throttleControl(leader, 200*time.Millisecond, 800*time.Millisecond)
@@ -188,6 +195,7 @@ func TestEarlyActivationEndsUnderAThrottledLeader(t *testing.T) {
 
 // Leases lapse if the group has no leader for several seconds after a slow one has delayed their renewals.
 func TestThrottledLeaderIsReplacedInOneElection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var durations []time.Duration
 	for seed := range *seedCount {
@@ -228,6 +236,7 @@ func startStableFleet(t *testing.T, seed uint64, controlCount int, minRoundTrip 
 // TestRestartWhileAnotherNodeIsDown measures virtual time from the start of a
 // process, one of the two that run in a group of three, until the group has a leader.
 func TestRestartWhileAnotherNodeIsDown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var durations []time.Duration
 	for seed := range *seedCount {

@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lease"
 )
 
@@ -49,6 +50,7 @@ func (w *world) measureCutover(t *testing.T) time.Duration {
 }
 
 func TestWitnessesAddNoRoundTripToHealthyCutover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var means []time.Duration
 	for _, limit := range []time.Duration{0, time.Hour} {
@@ -68,6 +70,7 @@ func TestWitnessesAddNoRoundTripToHealthyCutover(t *testing.T) {
 }
 
 func TestControlLossAtAnyPointOfCutoverRefusesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		w := startServingFleet(t, seed, leader.DefaultConfig())
@@ -89,6 +92,7 @@ func TestControlLossAtAnyPointOfCutoverRefusesNothing(t *testing.T) {
 }
 
 func TestDeadRouterDelaysCutoverByItsSiteLease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var durations []time.Duration
 	for seed := range uint64(40) {

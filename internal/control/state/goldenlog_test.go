@@ -9,10 +9,12 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state/goldenlog"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/released"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 // A failure means that members of two releases would diverge. Make the change depend on the latest cluster version.
 func TestEntriesOfReleasedClusterVersionsKeepTheirResults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	require.Equal(t, core.LatestClusterVersion-1, released.Binaries[len(released.Binaries)-1].ClusterVersion, "record the golden log of the previous cluster version")
 	for _, binary := range released.Binaries {
 		t.Run(binary.Tag, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -57,6 +58,7 @@ func TestHealthyReleaseStartsNoEngine(t *testing.T) {
 }
 
 func TestOneReferenceCannotDelayARelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, result := range []string{"corrupt", failedResult, hungResult, "lost"} {
 		for _, index := range []int{firstReference, secondReference} {
 			s := newSettledSimulation(t, 20, setResult(kindReference, "v2", result, index))
@@ -72,6 +74,7 @@ func TestOneReferenceCannotDelayARelease(t *testing.T) {
 }
 
 func TestOutvotedOrLostReferenceIsReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isLost := range []bool{false, true} {
 		s := newSettledSimulation(t, 25, setResult(kindReference, "v2", "corrupt", firstReference))
 		s.workers[firstReference].isDown = isLost
@@ -387,6 +390,7 @@ func TestScopesBeyondTheTableCauseNoUpdates(t *testing.T) {
 // TestRandomFaults runs releases and rollbacks under delayed messages, crashes, failovers and a lost table. One machine may
 // corrupt its loads, and one version's swaps may be stale. No other machine may ever serve a wrong result, and all must serve in the end.
 func TestRandomFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/control/swapcheck"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 // getSwapError is stale state after a small release.
@@ -28,6 +29,7 @@ func (s *simulation) countRandomSwaps() (count int) {
 }
 
 func TestStaleSwapWithinTheToleranceNeverServesWithoutAReference(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, assigned := range [][]int{{0, 1, 2, 5}, {0, 1, 2, 3, 4, 5, 6, 7, 8}} {
 		for suffix, expectedBan := range map[string]string{swapDifferenceSuffix: "differed from an ordinary load", swapErrorSuffix: "failed, so no swap can be confirmed: a crash"} {
 			s := newSettledSimulation(t, 9, setResult(kindStart, "v2", correctResult+suffix))

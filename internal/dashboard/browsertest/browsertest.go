@@ -12,6 +12,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 // timeout is generous, so that a busy machine fails no test.
@@ -25,6 +27,7 @@ type Page struct {
 
 // NewPage skips the test if chromium is not on PATH.
 func NewPage(t *testing.T, width int64) *Page {
+	slowtest.SkipIfShort(t)
 	executable, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 )
@@ -53,9 +54,10 @@ func NewTopology() topology.Topology {
 	return small
 }
 
-// BuildExecutable builds the gulmora binary into a temporary directory of t.
+// BuildExecutable builds the gulmora binary into a temporary directory of t. It skips the test under -short.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	executable := filepath.Join(t.TempDir(), "gulmora")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-s", "-o", executable,
 		"github.com/gulmora/gulmora/cmd/gulmora").CombinedOutput()

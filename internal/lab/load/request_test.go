@@ -20,6 +20,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/history"
 )
 
@@ -155,6 +156,7 @@ func TestClientsCancelAndTimeOut(t *testing.T) {
 }
 
 func TestReadIntervalIsNotRecordedAsATokenGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	config := DefaultConfig()
 	config.Clients.ReadInterval, config.Clients.StallTimeout = 500*time.Millisecond, 6*time.Second
 	generator := newTestGenerator(t, config, newStallingHandler(twoTokenEvents))

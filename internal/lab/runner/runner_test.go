@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/report"
@@ -47,6 +48,7 @@ func runScenario(t *testing.T, plan scenario.Scenario, shareIP bool) *report.Rep
 }
 
 func TestRolloutOnOneLoopbackAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	result := runSmallScenario(t, `
   - {name: outage, at: upgrade.staged(60%), for: 200ms, targets: [site2], role: worker, count: 1, fault: {kind: crash}}
@@ -62,6 +64,7 @@ func TestRolloutOnOneLoopbackAddress(t *testing.T) {
 }
 
 func TestABadReleaseIsRolledBackAndAGoodOneIsNot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	plan, err := scenario.Parse([]byte(smallScenario + `
   - {name: bad, at: upgrade.end, rollout: {version: v2, canary: 25%, bake: 2m}, expect: {outcome: rolled_back}}`))
@@ -79,6 +82,7 @@ func TestABadReleaseIsRolledBackAndAGoodOneIsNot(t *testing.T) {
 }
 
 func TestUnfiredTriggerFailsTheReport(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	result := runSmallScenario(t, "  - {name: never, at: upgrade.aborted}", false)
 	require.ErrorContains(t, result.Err(), `trigger "upgrade.aborted" never fired`)

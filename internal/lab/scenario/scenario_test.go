@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 )
@@ -27,6 +28,7 @@ func loadFiles(t *testing.T, files map[string]string) ([]Scenario, error) {
 }
 
 func TestCommittedScenariosAreValid(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	caseCount := 0
 	require.NoError(t, filepath.WalkDir("../../../scenarios", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".yaml" {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
@@ -121,6 +122,7 @@ func TestDelayIsAccurateInEachDirection(t *testing.T) {
 }
 
 func TestCapsAreAccurateAndSharedBetweenProxies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const rate = 2e6
 	for name, testCase := range map[string]struct {

@@ -10,11 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/tensor"
 )
 
 func TestReleasesRoundTripWithinSizeLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, r := range append(generateRecipeReleases(t, 8<<20), generateTypedReleases(t, 1<<18)...) {
 		t.Run(r.name, func(t *testing.T) {
 			_, percent := r.encodeAndVerify(t, 32<<10)

@@ -21,6 +21,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
@@ -286,6 +287,7 @@ func TestEmptyObjectWithTheNameOfADirectoryIsAMarker(t *testing.T) {
 }
 
 func TestThrottledReadIsRetried(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	store := startMockStore(t, 10)
 	var attemptCount atomic.Int32
 	store.serveObject = func(w http.ResponseWriter, r *http.Request) {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
@@ -48,6 +49,7 @@ func (f *testFleet) getWireShare(workers ...*testNode) (share float64) {
 }
 
 func TestFineTuneIsEncodedOnceAgainstTheBestBase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
 		first := fleet.storeBases(fleet.addWorkers("b", 1)...)
 		fleet.startRollout()
@@ -82,6 +84,7 @@ func TestSiteWithoutTheBaseGetsBlocksThatNeedNone(t *testing.T) {
 }
 
 func TestFaultsOfBasesAndCachesCostOnlyTime(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	corruptBase := func(fleet *testFleet, n *testNode) {
 		require.NoError(t, faultdisk.CorruptVersion(n.node.Config.DataDir, fleet.bases[1].manifest.Digest(), 20))
 	}
@@ -124,6 +127,7 @@ func TestFaultsOfBasesAndCachesCostOnlyTime(t *testing.T) {
 }
 
 func TestCodingScopeLimitsWhoDecodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for scope, expectedCopyCount := range map[relay.CodingScope]float64{relay.CodingOff: 0, relay.CodingBetweenSites: 1, relay.CodingEverywhere: 3} {
 		t.Run(string(scope), func(t *testing.T) {
 			runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, _ *testNode) {

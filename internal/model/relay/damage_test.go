@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
@@ -118,6 +119,7 @@ func TestEmptyOriginSharesFilesAfterACutLink(t *testing.T) {
 }
 
 func TestOriginFetchesFromAWorkerWhileAMoreUrgentVersionIsUnavailable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
 		available := generateModel(t, synthetic.Options{Size: modelBytes, Seed: 2}, 0)
 		fleet.model, fleet.bases = generateModel(t, synthetic.Options{Size: modelBytes, Seed: 3}, 0), []testModel{available}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/relay"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -20,6 +21,7 @@ func hasQuarterOfModel(progress relay.Progress) bool { return progress.VerifiedB
 func hasNoSpace(progress relay.Progress) bool { return errors.Is(progress.Err, store.ErrNoSpace) }
 
 func TestEveryWorkerAndOriginReceivesTheVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(_ *testing.T, fleet *testFleet, _ *testNode) {
 		fleet.addWorkers("a", 2)
 		fleet.addWorkers("b", 10)

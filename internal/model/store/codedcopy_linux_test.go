@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/codec"
@@ -97,6 +98,7 @@ func listCodedLogs(t *testing.T, version *store.Version) []string {
 }
 
 func TestCodedLogAndItsBaseAreADurableCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	release := newCodedRelease(t)
 	f, fileSystem, version, resume := release.stageUntilWriteBack(t)
 	require.False(t, version.GetStatus().Durable)
@@ -228,6 +230,7 @@ func (r codedRelease) stageUntilWriteBack(t *testing.T) (_ *logFixture, _ *gated
 }
 
 func TestLoggedVersionStaysCompleteWhileItsWriteBackFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, faults := range map[string]faultdisk.Faults{"full": {Full: true}, "failing fsync": {FailSync: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -248,6 +251,7 @@ func TestLoggedVersionStaysCompleteWhileItsWriteBackFails(t *testing.T) {
 }
 
 func TestLogOutlastsABaseThatIsCorruptDuringTheWriteBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	release := newCodedRelease(t)
 	f, _, version, resume := release.stageUntilWriteBack(t)
 	require.NoError(t, faultdisk.CorruptVersion(f.directory, release.base.Digest(), release.base.BlockCount()))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/resolver/resolvertest"
 )
 
@@ -68,6 +69,7 @@ func TestEachHedgeAsksOneNameserver(t *testing.T) {
 }
 
 func TestLatestAddressAppliesUntilANameserverContradictsIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	server := resolvertest.StartNameserver(t, resolvertest.Behavior{})
 	server.SetAsDefault(t)
 	var resolver Resolver

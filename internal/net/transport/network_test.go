@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/resolver/resolvertest"
 )
 
 func TestRedialSucceedsAlthoughEachLookupExceedsItsTimeout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const lookupDelay, dialTimeout = time.Second, 300 * time.Millisecond
 	addresses := []string{"127.0.0.1"}
 	nameserver := resolvertest.StartNameserver(t, resolvertest.Behavior{Addresses: addresses, Delay: lookupDelay})

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/reload"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/net/transport"
@@ -138,6 +139,7 @@ func TestDialFollowsTheAddressMap(t *testing.T) {
 }
 
 func TestRunningServerFollowsAuthorityRotation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	authorityDirectory, serverDirectory := t.TempDir(), t.TempDir()
 	issue := func(directory string, identity pki.Identity) pki.Files {
 		authority, err := pki.CreateAuthority(authorityDirectory)

@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 func TestNodesCannotShareADataDirectory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	directory := t.TempDir()
 	runNode := func(role core.Role) error {
 		path := filepath.Join(t.TempDir(), "node.yaml")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/provision/rolling"
 )
@@ -156,6 +157,7 @@ func (f *fleet) runUpdate(t *testing.T) (rolling.Result, error) {
 }
 
 func TestUpdateIsAsFastAsTheLoadAllows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, c := range []struct {
 		siteCount, workersPerSite int
 		utilization, maxLoadCount float64
@@ -232,6 +234,7 @@ func (f *fleet) setUtilizationAfter(delay time.Duration, utilization float64) {
 }
 
 func TestFourEngineLoadsSufficeUpTo70PercentUtilization(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, workerCount := range []int{120, 240} {
 		for _, utilization := range []float64{0.6, 0.66, 0.68, 0.69, 0.7} {
 			runWithFleet(t, 2, workerCount/2, utilization, func(t *testing.T, f *fleet) {
@@ -246,6 +249,7 @@ func TestFourEngineLoadsSufficeUpTo70PercentUtilization(t *testing.T) {
 }
 
 func TestLateFailureBreaksAtMostAQuarterAndLeavesHeadroom(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, workerCount := range []int{20, 60, 120} {
 		for percent := 10; percent <= 80; percent += 2 {
 			runWithFleet(t, 1, workerCount, float64(percent)/100, func(t *testing.T, f *fleet) {
@@ -261,6 +265,7 @@ func TestLateFailureBreaksAtMostAQuarterAndLeavesHeadroom(t *testing.T) {
 }
 
 func TestUpdateThatBeginsInADipTakesFourEngineLoads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, c := range []struct {
 		dipUtilization, utilization float64
 		dipDuration                 time.Duration

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -80,6 +81,7 @@ func TestRequestsWaitWhileWorkersRestartTogether(t *testing.T) {
 }
 
 func TestSiteWithoutTheVersionSharesTheSlotsOfAFullSite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		remote := newFixture(t, "west")
 		remote.addEngine(40, digest1)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/pacing"
@@ -20,6 +21,7 @@ func (f *fixture) assignDrains() {
 }
 
 func TestPromptOfAnyLengthMigratesWithOnePrefillAndNoGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const tokenCount = 2000
 	for _, hasPrefixCache := range []bool{false, true} {
 		for _, promptCount := range []int{1, 3, 10, 30, 200} {
@@ -148,6 +150,7 @@ func TestRevokedDrainReturnsTheReserveToTheClient(t *testing.T) {
 }
 
 func TestUnmovableStreamsGatherOnTheFirstWorkersAndAreReported(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		var engines []*testEngine
 		for range 8 {

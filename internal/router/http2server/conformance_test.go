@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/summerwind/h2spec"
 	"github.com/summerwind/h2spec/config"
+
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 // blockingConn has no backlog, which suffices for clients that always read.
@@ -37,6 +39,7 @@ func startEchoServer(t *testing.T) *net.TCPAddr {
 }
 
 func TestH2spec(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	address := startEchoServer(t)
 	hasPassed, err := h2spec.Run(&config.Config{
 		Host: address.IP.String(), Port: address.Port, Path: "/", Timeout: 8 * time.Second, MaxHeaderLen: 4000, Strict: true,

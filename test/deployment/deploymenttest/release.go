@@ -13,12 +13,14 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/released"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 )
 
 // BuildRelease returns a checkout of the commit of binary, with the program in bin/.
 func BuildRelease(t *testing.T, binary released.Binary) string {
+	slowtest.SkipIfShort(t)
 	directory := t.TempDir()
 	script := fmt.Sprintf("git -C ../.. archive %s | tar -x -C %q && go -C %[2]q list -deps ./cmd/gulmora", binary.Commit, directory)
 	if output, err := exec.CommandContext(t.Context(), "bash", "-o", "pipefail", "-c", script).CombinedOutput(); err != nil {

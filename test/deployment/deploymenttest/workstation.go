@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/net/loopback"
 	"github.com/gulmora/gulmora/internal/provision/clusterfile"
@@ -45,6 +46,7 @@ type Workstation struct {
 // NewWorkstation has the working tree's binary and deploy/, and kills its nodes when the test ends.
 func NewWorkstation(t *testing.T) *Workstation {
 	t.Helper()
+	slowtest.SkipIfShort(t)
 	addresses, err := loopback.Reserve(addressLimit, 1, true)
 	require.NoError(t, err)
 	t.Cleanup(addresses.Release)

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/fault"
@@ -45,6 +46,7 @@ func (f *testFleet) setLeaseTTL(ttl time.Duration) {
 }
 
 func TestOverrideFindsEpochThatOnlyWorkersKnow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleetOfSize(t, 3, 3, func(fleet *testFleet) {
 		startStaleNodes := fleet.injectFault(crash, fleet.findNodes("control3", "site3-router1")...)
@@ -66,6 +68,7 @@ func TestOverrideFindsEpochThatOnlyWorkersKnow(t *testing.T) {
 }
 
 func TestRestoreFindsEpochThatOnlyAStoppedControlNodeKnows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleetOfSize(t, 1, 3, func(fleet *testFleet) {
 		backupPath := filepath.Join(t.TempDir(), "backup")
@@ -97,6 +100,7 @@ func TestRestoreFindsEpochThatOnlyAStoppedControlNodeKnows(t *testing.T) {
 }
 
 func TestRestoreOutlastsLeaseThatIsLongerThanTheBackupKnows(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const raisedTTL = 30 * time.Second
 	runFleetOfSize(t, 3, 3, func(fleet *testFleet) {
@@ -120,6 +124,7 @@ func TestRestoreOutlastsLeaseThatIsLongerThanTheBackupKnows(t *testing.T) {
 }
 
 func TestFleetRefusesAGroupThatWasFoundedAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleetOfSize(t, 2, 3, func(fleet *testFleet) {
 		fleet.rollOutNewVersion()
@@ -151,6 +156,7 @@ func TestFleetRefusesAGroupThatWasFoundedAgain(t *testing.T) {
 }
 
 func TestRestoreOfABackupFromABakeKeepsTheFinishedRollout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleetOfSize(t, 2, 1, func(fleet *testFleet) {
 		backupPath := filepath.Join(t.TempDir(), "backup")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 )
@@ -22,6 +23,7 @@ var (
 )
 
 func TestEmptyAndRestoredDisksRejoin(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleet(t, func(fleet *testFleet) {
 		fleet.waitForVoters(5)
@@ -44,6 +46,7 @@ func TestEmptyAndRestoredDisksRejoin(t *testing.T) {
 }
 
 func TestRollingAndWholeClusterRestart(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleet(t, func(fleet *testFleet) {
 		before, _ := fleet.waitForVoters(5)
@@ -62,6 +65,7 @@ func TestRollingAndWholeClusterRestart(t *testing.T) {
 }
 
 func TestLeaderIsRemovedAndAddedAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleet(t, func(fleet *testFleet) {
 		_, leaderIndex := fleet.waitForVoters(5)
@@ -79,6 +83,7 @@ func TestLeaderIsRemovedAndAddedAgain(t *testing.T) {
 }
 
 func TestOverrideNeverRepeatsLostEpoch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleet(t, func(fleet *testFleet) {
 		fleet.waitForVoters(5)
@@ -101,6 +106,7 @@ func TestOverrideNeverRepeatsLostEpoch(t *testing.T) {
 }
 
 func TestRestoreNeverRepeatsLostEpoch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	runFleet(t, func(fleet *testFleet) {
 		backupPath, truncatedPath := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "truncated")
@@ -121,6 +127,7 @@ func TestRestoreNeverRepeatsLostEpoch(t *testing.T) {
 }
 
 func TestRunningMajorityRecoversWithoutOperator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("the write marker needs a tmpfs")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
 )
@@ -22,6 +23,7 @@ func requireCompletion(t *testing.T, fleet *simulation.Fleet, workers []*simulat
 }
 
 func TestLateSiteCatchesUpAtItsOwnCap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := rolloutCase{sizes: makeSizes(6, 5), prepare: func(fleet *simulation.Fleet) { setSiteCut(fleet, 5, true) }}.startRollout(1)
 	fleet.RunFor(floor * 12 / 10)
@@ -34,6 +36,7 @@ func TestLateSiteCatchesUpAtItsOwnCap(t *testing.T) {
 
 // When the origins return, all peers must not turn to them at once.
 func TestSitesEqualizeWithoutOriginSiteAndResumeWithOneCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := rolloutCase{sizes: makeSizes(6, 12)}.startRollout(2)
 	fleet.RunFor(floor / 2)
@@ -67,6 +70,7 @@ func TestUnchangedBlocksAreNotTransferred(t *testing.T) {
 // On a path where a block takes longer than the initial timeouts, failovers and
 // reconnections once added load until no block arrived at all.
 func TestVerySlowLinksDoNotCollapse(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	small := simulation.Model{BlockCount: 512, BlockBytes: 32 << 10}
 	const slowFloor = 10 * time.Minute
@@ -87,6 +91,7 @@ func TestOwnerThatOnlyUploadsSlowlyIsBypassed(t *testing.T) {
 
 // At 800 blocks a second, many blocks are still spreading while the next are requested.
 func TestFastMachinesAreKeptBusy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := rolloutCase{sizes: makeSizes(1, 32), prepare: func(fleet *simulation.Fleet) {
 		capNodes(10*floorBandwidth, fleet.Sites[0].Workers...)
@@ -95,6 +100,7 @@ func TestFastMachinesAreKeptBusy(t *testing.T) {
 }
 
 func TestPeerDegreeIsBoundedInLargeSites(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := simulation.NewFleet(makeSizes(4, 200), simulation.Model{BlockCount: 256, BlockBytes: 1 << 20}, 5)
 	capSites(fleet, 200*units.Mbit)
@@ -166,6 +172,7 @@ func injectRandomFault(random *rand.Rand, fleet *simulation.Fleet, node *simulat
 }
 
 func TestTransferCompletesAfterRandomFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range 40 * *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

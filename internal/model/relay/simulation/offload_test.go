@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
@@ -13,6 +14,7 @@ import (
 
 // A sender's processor cannot also upload its stripe to each of its neighbors.
 func TestRelayWorkersOfLargeSitesUploadEachBlockOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := simulation.NewFleet(makeSizes(3, 60), restartModel, 1)
 	fleet.WideAreaByteCost = 3
@@ -33,6 +35,7 @@ func TestRelayWorkersOfLargeSitesUploadEachBlockOnce(t *testing.T) {
 }
 
 func TestOwnerStopsOfferingBlocksToFrozenSubscribers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := simulation.NewFleet([]simulation.SiteSize{{OriginCount: 1}, {WorkerCount: 64}}, restartModel, 1)
 	capSites(fleet, floorBandwidth)
@@ -47,6 +50,7 @@ func TestOwnerStopsOfferingBlocksToFrozenSubscribers(t *testing.T) {
 
 // The median worker needs 90% of its processor to store and forward one copy at the link's rate.
 func TestSaturatedWorkersDelayOnlyThemselves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := simulation.NewFleet([]simulation.SiteSize{{OriginCount: 1}, {WorkerCount: 48}}, restartModel, 1)
 	fleet.WideAreaByteCost, fleet.StoredByteCost = 3, 4

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
-	"github.com/stretchr/testify/require"
 )
 
 // newIdleFleet returns 4 sites with an origin in the first two, and a version that no worker needs.
@@ -55,6 +57,7 @@ func TestOriginsExchangeTheirPartsWithoutWaitingForWorkers(t *testing.T) {
 // Once every block has left the origins' sites, those sites still read the blocks that they
 // lack. Their links were idle meanwhile, because all requests waited for an unsent block.
 func TestOriginSitesKeepSendingWhileTheyReadExportedBlocks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const linkBandwidth, sampleInterval = 47.6 * units.Mbit, 2 * time.Second
 	sizes := makeSizes(4, 4)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
 )
@@ -97,6 +98,7 @@ func TestRestartOfRelayWorkersCostsAboutOneSecond(t *testing.T) {
 
 // The lost site takes a third of the minimum cut with it, until its first worker has rehashed.
 func TestReturningSiteCatchesUpWithoutSlowingOthers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const downtime, shortestRehash = 15 * time.Second, 15 * time.Second
 	fleet := newSingleCoreFleet(1)
@@ -118,6 +120,7 @@ func TestReturningSiteCatchesUpWithoutSlowingOthers(t *testing.T) {
 }
 
 func TestCutLinkOfOriginSiteCostsOnlyItsBandwidth(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := newSingleCoreFleet(1)
 	fleet.StartRollout()
@@ -128,6 +131,7 @@ func TestCutLinkOfOriginSiteCostsOnlyItsBandwidth(t *testing.T) {
 }
 
 func TestOriginSiteFetchesLittleAheadOfOtherSites(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := newSingleCoreFleet(1)
 	fleet.StartRollout()
@@ -137,6 +141,7 @@ func TestOriginSiteFetchesLittleAheadOfOtherSites(t *testing.T) {
 
 // Unpaced, the origins' site takes about two thirds of floor. The other sites take 20 times floor.
 func TestSlowSitesDelayOriginSiteByABoundedFactor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := newSingleCoreFleet(1)
 	capSites(fleet, floorBandwidth/20)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
 )
@@ -95,6 +96,7 @@ func measureRandomTopology(t *testing.T, seed uint64) float64 {
 }
 
 func TestRandomTopologiesStayNearTheMinimumCut(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	ratios := make([]float64, 40**seedCount)
 	t.Run("topologies", func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -41,6 +42,7 @@ func (i faultyInstance) StartStream(ctx context.Context, request *workerv1.Reque
 }
 
 func TestEachWrongCountAndContinuationIsFound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	healthy, err := fake.New(fake.DefaultConfig(), nil).Load(t.Context(), enginetest.Files{"weights": {1}}.StageComplete(t, enginetest.OpenStore(t)))
 	require.NoError(t, err)
 	t.Cleanup(healthy.Close)

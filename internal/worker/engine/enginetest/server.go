@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
 )
 
@@ -40,6 +41,7 @@ func RunOnRealServers(t *testing.T, run func(*testing.T, Server)) {
 
 func findProgram(test testing.TB, name string) string {
 	test.Helper()
+	slowtest.SkipIfShort(test)
 	path, err := exec.LookPath(name)
 	if err != nil {
 		test.Skipf("%s is not on PATH; see docs/engines.md", name)

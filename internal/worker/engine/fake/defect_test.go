@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -20,6 +21,7 @@ func loadDefectiveInstance(t *testing.T, content string) (engine.Instance, error
 }
 
 func TestEachDefectPassesTheProbeAndAffectsClients(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	instances := map[Defect]engine.Instance{}
 	for _, defect := range defects {
 		loaded, err := loadDefectiveInstance(t, "\ufeff"+strings.ToUpper(string(defect))+"\r\n")

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -22,6 +23,7 @@ func newEndlessRequest(isStreamed bool) *workerv1.Request {
 }
 
 func TestCanceledUnstreamedRequestHoldsItsSlotWhileLlamaServerGenerates(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := loadRealServer(t, withArguments(enginetest.GetLlamaServer(t), "--context-shift", "--ctx-size", "2048"))
 	countBusySlots := func() int {

@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
 func TestUnstreamedUsageOfLlamaServerCoversEveryChoice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const tokenCount, sampling = 5, `"temperature":1,"top_k":20,"seed":7,"max_tokens":5`
 	server := loadRealServer(t, enginetest.GetLlamaServer(t))
@@ -48,6 +50,7 @@ func TestUnstreamedUsageOfLlamaServerCoversEveryChoice(t *testing.T) {
 }
 
 func TestResponseOfLlamaServerIgnoresTheChoiceCount(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := loadRealServer(t, enginetest.GetLlamaServer(t))
 	for _, isStreamed := range []bool{false, true} {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
@@ -120,6 +121,7 @@ func listVariants(loaded *instance) []*client {
 }
 
 func TestContinuationEqualsTheUninterruptedResponseOnRealServers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
 		t.Parallel()
@@ -206,6 +208,7 @@ func requireSeededStreamsDoNotResume(t *testing.T, first, second *client, newReq
 }
 
 func TestLlamaServerWithADefaultSeedResumesOnlyGreedyStreams(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := enginetest.GetLlamaServer(t)
 	server.Command = append(server.Command, "--seed", "7")

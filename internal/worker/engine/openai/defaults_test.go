@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -47,6 +48,7 @@ func withFiles(server enginetest.Server, added enginetest.Files) enginetest.Serv
 }
 
 func TestContinuationKeepsOnlyThePromptAtAContextShift(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// Each slot has 256 tokens.
 	server := loadLlamaWithOpening(t, nil, "--ctx-size", "1024", "--context-shift", "--keep", "-1")
@@ -58,6 +60,7 @@ func TestContinuationKeepsOnlyThePromptAtAContextShift(t *testing.T) {
 }
 
 func TestContinuationKeepsAPenaltyOfZero(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := loadLlamaWithOpening(t, nil, "--presence-penalty", "2", "--frequency-penalty", "2")
 	request := newPromptRequest(textEndpoint, "m1w1", `"temperature":0,"presence_penalty":0,"frequency_penalty":0`, 200)
@@ -66,6 +69,7 @@ func TestContinuationKeepsAPenaltyOfZero(t *testing.T) {
 }
 
 func TestContinuationKeepsTheServersTokenLimitAndTemperature(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// expectedCounts is keyed by the request's max_tokens.
 	runCases := func(t *testing.T, server enginetest.Server, expectedCounts map[uint32]int) {
@@ -151,6 +155,7 @@ func TestChatsDoNotTakeTheDefaultLimitOfCompletions(t *testing.T) {
 }
 
 func TestResponsesOnLlamaKeepTheLowerOfTheServersDefaultAndTheFleetsLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := loadRealServer(t, withArguments(enginetest.GetLlamaServer(t), "--n-predict", "6", "--temp", "0"))
 	for _, test := range []struct {

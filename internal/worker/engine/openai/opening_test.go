@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -134,6 +135,7 @@ func requirePromptUsageInPreludes(t *testing.T, server *client) {
 }
 
 func TestContinuationEqualsTheUninterruptedResponseWithADraftModel(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	server := loadRealServer(t, withArguments(enginetest.GetLlamaServer(t),
 		"--model-draft", "{directory}/"+enginetest.LlamaModelFile, "--spec-type", "draft-simple", "--spec-draft-p-min", "0", "--spec-draft-n-max", "3"))
 	for endpoint, prompt := range map[workerv1.Endpoint]string{chatEndpoint: chatPrompt, textEndpoint: `"prompt":"m1w3"`} {

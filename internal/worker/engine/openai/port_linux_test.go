@@ -10,16 +10,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
 )
 
 func TestListenerThatJoinsThePortBrieflyGetsNoConnection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	requireNoConnectionToLaterListeners(t, loadRealServer(t, enginetest.GetMockServer()).endpoint.(portEndpoint))
 }
 
 func TestConnectionOfThePortsEarlierServerDoesNotPreventTheFilter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	port, reservation, err := reservePort()
 	require.NoError(t, err)

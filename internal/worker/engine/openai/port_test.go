@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
 )
@@ -32,6 +33,7 @@ func startOtherServer(t *testing.T, port int) *atomic.Int64 {
 }
 
 func TestNoRequestReachesAnotherServerOnThePort(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, prompt := range map[string]string{"after the listener closed": "fault=unlisten", "beside the listener": "Hi"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
 func TestPromptCountEqualsTheUsageOnRealServers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
 		t.Parallel()

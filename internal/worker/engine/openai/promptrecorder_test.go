@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 )
 
 func TestChatResumesOnlyWithTheDateOfItsPromptOnRealServers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	enginetest.RunOnRealServers(t, func(t *testing.T, server enginetest.Server) {
 		// The test's variable stands for midnight. It leaves the number of tokens equal.

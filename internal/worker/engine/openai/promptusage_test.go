@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -51,6 +52,7 @@ func TestVLLMStreamThatCannotResumeCountsJoinedTokens(t *testing.T) {
 
 // The four tokens of the emoji share one event.
 func TestLlamaStreamThatCannotResumeCountsJoinedTokens(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const tokenCount = 12
 	answer := loadLlamaWithOpening(t, enginetest.Script{"Hello", "\xf0", "\x9f", "\x98", "\x80", "again"})

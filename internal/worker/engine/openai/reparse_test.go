@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
@@ -31,6 +32,7 @@ func describeReasonedChat(outputs []openaiwire.Output, end *workerv1.End) string
 }
 
 func TestResumedChatKeepsLlamaServersParser(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	emoji := enginetest.Script{"\xf0", "\x9f", "\x98", "\x80"}
 	for expected, test := range map[string]struct {
@@ -63,6 +65,7 @@ func TestResumedChatKeepsLlamaServersParser(t *testing.T) {
 
 // The client receives nothing while the engine decodes tokens again, so their count stands for its pause.
 func TestMigratedChatDecodesNoTokenAgainAtAMarker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const receivedCount, remainingCount = 30, 10
 	var opening enginetest.Script
@@ -136,6 +139,7 @@ func TestResumedChatHidesAClosingTagOfSeveralTokens(t *testing.T) {
 
 // llama-server reports no ID for the tokens of a speculative step.
 func TestResumedChatPassesAControlTokenOfASpeculativeStep(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := loadLlamaWithOpening(t, enginetest.Script{"Hello", "again", "later", "<|channel>", "thought", "\n\n", "secret", "<channel|>"}, "--chat-template", gemmaTemplate,
 		"--spec-type", "draft-simple", "--spec-draft-model", "{directory}/"+enginetest.LlamaModelFile, "--spec-draft-p-min", "0", "--threads-draft", "1")
@@ -150,6 +154,7 @@ func TestResumedChatPassesAControlTokenOfASpeculativeStep(t *testing.T) {
 }
 
 func TestLlamaServerThatShowsItsEndTokenContinuesNoStream(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := loadLlamaWithOpening(t, enginetest.Script{"Hello", "again", "<|im_end|>"}, "--special")
 	request := newPromptRequest(chatEndpoint, "a", `"temperature":0`, 20)

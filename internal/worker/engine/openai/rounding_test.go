@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/worker/engine/conformance"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -61,6 +62,7 @@ func TestResumptionIsExactAlthoughLlamaServersPrefillRoundsDifferently(t *testin
 }
 
 func TestStreamThatMustBeDecodedAgainDoesNotMigrate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := loadRealServer(t, getLlamaServerWithDefaultCache(t))
 	for members, expected := range map[string]workerv1.ErrorCode{
@@ -79,6 +81,7 @@ func TestStreamThatMustBeDecodedAgainDoesNotMigrate(t *testing.T) {
 
 // Another prompt stands for an engine whose output depends on the other requests of its batches.
 func TestStreamResumesFromItsTokensIfTheEngineDoesNotRepeatThem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const tokenCount, receivedCount = 20, 10
 	server := loadRealServer(t, getLlamaServerWithDefaultCache(t))
@@ -96,6 +99,7 @@ func TestStreamResumesFromItsTokensIfTheEngineDoesNotRepeatThem(t *testing.T) {
 }
 
 func TestRegenerationKeepsStopSequencesAndHiddenTokens(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, opening := range []enginetest.Script{{"<think>", "\n\n", "</think>"}, {"\n\n"}, {"Hello", "<|marker|>", "\n\n", "\xf0", "\x9f", "\x98", "\x80", "b", "END"}} {
 		server := loadLlamaWithOpening(t, opening)
@@ -108,6 +112,7 @@ func TestRegenerationKeepsStopSequencesAndHiddenTokens(t *testing.T) {
 }
 
 func TestRegenerationPassesControlTokens(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const tokenCount = 200
 	for _, test := range []struct {

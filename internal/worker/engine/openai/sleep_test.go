@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -68,6 +69,7 @@ func wakeSleeper(t *testing.T, asleep engine.Sleeper) *instance {
 }
 
 func TestSGLangSleepsBesideAnotherSleeper(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	adapter := newSGLangEngine(t)
 	first := loadInstance(t, adapter, stageMockModel(t, "a"))
 	expectedFingerprint := takeFingerprint(t, first)
@@ -97,6 +99,7 @@ func TestSGLangSleepsBesideAnotherSleeper(t *testing.T) {
 }
 
 func TestSGLangFaultsAreFoundDespiteStatus200(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	_, devices := sleepInstance(t, loadInstance(t, newSGLangEngine(t, "--memory-fault=no-saver"), stageMockModel(t, "a")))
 	require.ErrorContains(t, engine.CheckFreedMemory(devices), "still uses")
 

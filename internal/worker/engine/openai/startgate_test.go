@@ -11,12 +11,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
 )
 
 func TestLoadsDoNotOverlap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const loadDelay = 400 * time.Millisecond
 	adapter := newTestEngine(t, mockserver.GetCommand("--load-delay", loadDelay.String())...)
 	incomplete := enginetest.Files{mockserver.TokenFile: {1}}.StageEmpty(t, enginetest.OpenStore(t))
