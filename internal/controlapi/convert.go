@@ -129,10 +129,21 @@ func MergeDesiredState(known, update *controlv1.DesiredState) *controlv1.Desired
 // CloneShallow returns a copy of message that shares its lists, maps and nested messages.
 func CloneShallow[Message proto.Message](message Message) Message {
 	clone := message.ProtoReflect().New()
-	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		clone.Set(field, value)
-		return true
-	})
+	copyFields(clone, message.ProtoReflect())
 	clone.SetUnknown(message.ProtoReflect().GetUnknown())
 	return clone.Interface().(Message)
+}
+
+// OverlayFields returns a shallow copy of base, with each field that overlay has set.
+func OverlayFields[Message proto.Message](base, overlay Message) Message {
+	result := CloneShallow(base)
+	copyFields(result.ProtoReflect(), overlay.ProtoReflect())
+	return result
+}
+
+func copyFields(destination, source protoreflect.Message) {
+	source.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		destination.Set(field, value)
+		return true
+	})
 }

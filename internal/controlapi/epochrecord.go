@@ -86,29 +86,31 @@ func isSameServingState(serving, recorded *controlv1.ServingState) bool {
 // AdvanceRecordedRegistry is AdvanceEpochRecord for the part that only routers keep, and must follow it with the same
 // desired. It also advances the position, so that a restarted router refuses a group that has lost the registry's change.
 func AdvanceRecordedRegistry(record *controlv1.EpochRecord, desired *controlv1.DesiredState) *controlv1.EpochRecord {
-	registry, recorded := desired.GetRegistry(), record.GetRegistry()
-	// Earlier releases recorded no origins and no lineage.
-	isIncomplete := hasOrigin(registry) && !hasOrigin(recorded) || recorded != nil && recorded.GetLineage() == nil && desired.GetLineage() != nil
-	if registry.GetLogIndex() > recorded.GetLogIndex() || registry.GetLogIndex() == recorded.GetLogIndex() && isIncomplete {
-		record = CopyEpochRecord(record)
-		if record.Serving != nil {
-			record.Serving.Position = getStatePosition(desired)
-		}
-		bindings := map[uint64]uint64{} // The registry lacks the names that a recovery has bound.
-		maps.Copy(bindings, record.GetRegistry().GetNameBindings())
-		maps.Copy(bindings, ListNameBindings(registry))
-		members := ListMembers(registry, core.RoleRouter, core.RoleWorker, core.RoleOrigin)
-		record.Registry = &controlv1.Registry{LogIndex: registry.GetLogIndex(), Members: EncodeMembers(members), NameBindings: bindings, Lineage: desired.GetLineage()}
-		for _, member := range record.Registry.Members {
-			registered := FindMember(registry, member.GetName())
-			member.KeySha256, member.Ephemeral, member.MinSlots, member.Drained = registered.GetKeySha256(), registered.GetEphemeral(), registered.GetMinSlots(), registered.GetDrained()
-		}
+	registry, earlier := desired.GetRegistry(), record.GetRegistry()
+	if registry == nil || registry.GetLogIndex() < earlier.GetLogIndex() || registry.GetLogIndex() == earlier.GetLogIndex() && earlier.GetIsWhole() {
+		return record
 	}
+	record = CopyEpochRecord(record)
+	if record.Serving != nil {
+		record.Serving.Position = getStatePosition(desired)
+	}
+	// The router's keyring stores the access. A leader of cluster version 5 would register every recorded control node, also a lost one.
+	recorded := CloneShallow(registry)
+	recorded.Access, recorded.Lineage, recorded.IsWhole = nil, desired.GetLineage(), true
+	recorded.Members = slices.DeleteFunc(slices.Clone(registry.GetMembers()), func(member *controlv1.Member) bool { return member.GetRole() == string(core.RoleControl) })
+	recorded.NameBindings = map[uint64]uint64{}
+	maps.Copy(recorded.NameBindings, earlier.GetNameBindings()) // The registry lacks the names that a recovery has bound.
+	maps.Copy(recorded.NameBindings, ListNameBindings(registry))
+	record.Registry = recorded
 	return record
 }
 
-func hasOrigin(registry *controlv1.Registry) bool {
-	return slices.ContainsFunc(registry.GetMembers(), func(member *controlv1.Member) bool { return member.GetRole() == string(core.RoleOrigin) })
+// GetRegistryHeader returns the fields that identify recorded, a registry from an epoch record, or nil if it is nil.
+func GetRegistryHeader(recorded *controlv1.Registry) *controlv1.Registry {
+	if recorded == nil {
+		return nil
+	}
+	return &controlv1.Registry{LogIndex: recorded.GetLogIndex(), Lineage: recorded.GetLineage(), IsWhole: recorded.GetIsWhole()}
 }
 
 // ListRecordHolders returns the members that keep an epoch record, sorted by name.

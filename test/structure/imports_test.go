@@ -51,10 +51,10 @@ func TestForbiddenDependencies(t *testing.T) {
 
 func TestProtocolPackagesHaveNoIO(t *testing.T) {
 	imports := listDependencies(t, "Imports")
-	for _, importer := range []string{"bake", "control/state", "control/planner", "control/swapcheck", "lease", "control/leader", "controlapi", "model/relay/scheduler", "router/balance", "router/suspect", "router/prefill", "router/spill", "router/retry", "router/waitqueue", "net/openaiwire", "worker/lifecycle"} {
+	for _, importer := range []string{"bake", "control/state", "control/planner", "control/swapcheck", "lease", "control/leader", "control/recovery", "controlapi", "model/relay/scheduler", "router/balance", "router/suspect", "router/prefill", "router/spill", "router/retry", "router/waitqueue", "net/openaiwire", "worker/lifecycle"} {
 		require.NotEmpty(t, imports[importer])
 		for _, path := range imports[importer] {
-			if importer == "control/leader" && path == "log/slog" {
+			if (importer == "control/leader" || importer == "control/recovery") && path == "log/slog" {
 				continue // Its caller supplies the logger.
 			}
 			require.NotContains(t, []string{"os", "net", "syscall", "context", "log", "transport", "node"}, getTopDirectory(path), "imported by %s", importer)

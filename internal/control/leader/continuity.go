@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/control/recovery"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -36,7 +37,7 @@ type divergence struct {
 type historyCheck struct {
 	// isDone is false until a renewal has committed outside a recovery.
 	isDone bool
-	// hasRecord is isOwnVote for the router's position.
+	// hasRecord is recovery.IsOwnVote for the router's position.
 	hasRecord, needsFirstLease bool
 	// divergentNodes has the router and its workers, by name.
 	divergentNodes map[string]divergence
@@ -50,7 +51,7 @@ func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
 	router, now := request.GetRenewal().GetRouter(), l.readClock()
 	view := cmp.Or(l.routers[router], &routerView{})
 	view.history = historyCheck{
-		isDone: !l.state.IsRecovering(), hasRecord: l.isOwnVote(request.GetPosition()),
+		isDone: !l.state.IsRecovering(), hasRecord: recovery.IsOwnVote(l.state.GetDesiredState(), request.GetPosition()),
 		needsFirstLease: request.GetNeedsFirstLease(), divergentNodes: map[string]divergence{},
 	}
 	if view.history.isDone {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/recovery"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -114,8 +115,7 @@ func (c *Coordinator) RecordWatch(node core.NodeName, request *controlv1.WatchRe
 	c.recordReportedIndex(request.GetEpochRecord())
 	if record := request.GetEpochRecord(); record != nil && c.leader != nil {
 		c.leader.recordPersistedLimit(string(node), record.GetTtlLimit().GetLogIndex())
-		c.leader.collectWorkerRecord(string(node), record)
-		c.leader.records.hasKeptRunning[string(node)] = record.GetHasAcceptedState() && c.leader.isFleetGroup(getRecordGroupID(record))
+		c.leader.records.AddWatch(string(node), record)
 	}
 }
 
@@ -186,11 +186,7 @@ func (c *Coordinator) logDesiredState(action *controlv1.Action) {
 // ApplyRecovery implements consensus.Application.
 func (c *Coordinator) ApplyRecovery(entry consensus.Entry) error {
 	change := c.describeOverride(entry.Index)
-	if c.override.isRestore {
-		c.state.BeginRestore(entry.Index, change.GetAction(), c.override.replacedState)
-	} else {
-		c.state.BeginRecovery(entry.Index, change.GetAction())
-	}
+	c.state.BeginRecovery(entry.Index, change.GetAction())
 	c.state.RecordChange(change)
 	clear(c.siteStates)
 	clear(c.grantAppendedAt)
@@ -231,7 +227,7 @@ func (c *Coordinator) ListControlMembers() []core.Member {
 func (c *Coordinator) SummarizeHistory() consensus.HistorySummary {
 	summary := consensus.HistorySummary{GroupID: c.state.GetDesiredState().GetLineage().GetGroupId(), IsRecovering: c.state.IsRecovering()}
 	summary.PredatesGroupIDs = c.state.GetClusterVersion() < core.ClusterVersion4
-	if hasProvisionalGroupID(c.state) {
+	if recovery.HasProvisionalGroupID(c.state) {
 		summary.GroupID = 0
 	}
 	if changes := c.state.ListChanges(); len(changes) > 0 {

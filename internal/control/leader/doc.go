@@ -76,9 +76,9 @@
 //   - The longest TTL of the configuration, the state or any record, and at most 11 s for the last extension.
 //
 // A drain or a removal during the recovery ends the wait for a node, except for a router that answers. Commands wait
-// for the revocations, and those on keys for every router. Routers' records restore the registry entries, keys and
-// credentials that the log has lost. The newest record counts, and one of the lost history outranks one of reverted
-// disks. Two keys with one name both stay valid, and one gets a suffix.
+// for the revocations, and those on keys for every router. Package recovery says what the nodes' records restore.
+// Two keys with one name both stay valid, and one gets a suffix. Below cluster version 6, a recovery that needs a
+// router's registry waits until every running control node is upgraded.
 //
 // Each cohort then keeps its version, under epochs that continue from the Unix time in seconds. A staging rollout
 // aborts, a staging rollback and a bake start again, and remaining waves continue or stay paused. A committed wave

@@ -1,12 +1,11 @@
 package leader
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
+	"github.com/gulmora/gulmora/internal/control/recovery"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -23,7 +22,7 @@ type historyAssessment struct {
 // another group are proof only if that is the fleet's group: the running one was then founded again.
 func (l *leader) assessHistory(now clock.Instant) historyAssessment {
 	divergentNodes := map[string]divergence{}
-	var votes []groupVote
+	var votes []recovery.GroupVote
 	for router := range l.routers {
 		if view := l.findRunningView(router, now); view != nil {
 			maps.Copy(divergentNodes, view.history.divergentNodes)
@@ -34,7 +33,7 @@ func (l *leader) assessHistory(now clock.Instant) historyAssessment {
 		switch {
 		case found.hasOtherGroup:
 			assessment.foreignNodes[name] = true
-			votes = append(votes, groupVote{found.position, l.routers[name] != nil})
+			votes = append(votes, recovery.GroupVote{Position: found.position, IsRouter: l.routers[name] != nil})
 		case found.isLogIntact:
 			assessment.needsOverride = true
 		default:
@@ -44,7 +43,7 @@ func (l *leader) assessHistory(now clock.Instant) historyAssessment {
 	if len(votes) == 0 {
 		return assessment
 	}
-	if _, isOther := l.selectFleetGroup(l.countContinuingNodes(divergentNodes, now), votes); isOther {
+	if _, isOther := recovery.SelectFleetGroup(l.state.GetDesiredState(), l.countContinuingNodes(divergentNodes, now), votes); isOther {
 		return historyAssessment{isLost: true}
 	}
 	return assessment
@@ -60,48 +59,12 @@ func (l *leader) countContinuingNodes(divergentNodes map[string]divergence, now 
 		}
 		hasRecord[router] = view.history.hasRecord
 		for _, worker := range view.workers {
-			hasRecord[worker.GetName()] = l.isOwnVote(controlapi.GetPosition(worker.GetEpochRecord(), nil))
+			hasRecord[worker.GetName()] = recovery.IsOwnVote(l.state.GetDesiredState(), controlapi.GetPosition(worker.GetEpochRecord(), nil))
 		}
 	}
 	maps.DeleteFunc(hasRecord, func(name string, hasRecord bool) bool { return !hasRecord || divergentNodes[name].cause != nil })
 	return len(hasRecord)
 }
-
-// groupVote is a node's record of another control group.
-type groupVote struct {
-	position *controlv1.HistoryPosition
-	isRouter bool
-}
-
-// selectFleetGroup returns the other control group with the most votes, and whether it outnumbers this one, which has ownCount records.
-// A record without an epoch proves little, because a node with an empty disk takes the ID of any group.
-func (l *leader) selectFleetGroup(ownCount int, votes []groupVote) (groupID uint64, isOther bool) {
-	hasEpoch := func(vote groupVote) bool { return vote.position.GetEpoch() > 0 }
-	needsEpoch, hasOwnEpoch := !l.hasNoVersions() || slices.ContainsFunc(votes, hasEpoch), l.state.GetDesiredState().GetEpoch() > 0
-	counts := map[uint64]int{}
-	for _, vote := range votes {
-		if hasEpoch(vote) || !needsEpoch {
-			counts[vote.position.GetGroupId()]++
-		}
-		// A new fleet may reuse a few workers' disks, but a router that has served is likely to be the fleet's own.
-		if hasEpoch(vote) && vote.isRouter && !hasOwnEpoch {
-			ownCount = 0
-		}
-	}
-	if len(counts) == 0 {
-		return 0, false
-	}
-	groupID = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b uint64) int { return cmp.Compare(counts[a], counts[b]) })
-	return groupID, counts[groupID] > ownCount || counts[groupID] == ownCount && !hasOwnEpoch
-}
-
-// isOwnVote reports whether position, which continues this log, counts for this group in selectFleetGroup.
-func (l *leader) isOwnVote(position *controlv1.HistoryPosition) bool {
-	return position.GetEpoch() > 0 || position.GetLogIndex() > 0 && l.state.GetDesiredState().GetEpoch() == 0
-}
-
-// hasNoVersions reports whether a recovery from the records of another group could replace nothing that clients get.
-func (l *leader) hasNoVersions() bool { return len(l.getRegistry().GetVersions()) == 0 }
 
 func (l *leader) getHistoryState(now clock.Instant) controlv1.HistoryState {
 	assessment := l.assessHistory(now)
@@ -131,7 +94,7 @@ func (c *Coordinator) AcceptsOverride(isRestore bool) bool {
 		return !isRestore
 	default:
 		return c.checkRecoveryRequester() != nil || isRestore && c.leader.checkRecoverySource() != nil ||
-			c.leader.hasNoVersions() && len(c.leader.assessHistory(now).foreignNodes) > 0
+			!recovery.HasVersions(c.state.GetDesiredState()) && len(c.leader.assessHistory(now).foreignNodes) > 0
 	}
 }
 
@@ -173,12 +136,16 @@ func (c *Coordinator) CheckHistory(command *controlv1.Command) error {
 	if err := c.checkRecoveryRequester(); err != nil {
 		return RejectionError{err}
 	}
+	// Below cluster version 6, no command can be replayed on the routers' registry.
+	if err := l.checkAdoption(); err != nil {
+		return err
+	}
 	if version := command.GetRegisterVersion().GetVersion(); version != nil {
 		return fmt.Errorf("the name %s may have other content in the lost log, so it waits for the recovery: %s", version.GetName(), l.describeRecovery(now))
 	}
 	// The caller may be revoked, and only a router may know the key that has the command's name.
 	namesKey := command.GetRevokeKey() != nil || command.GetCreateKey() != nil || command.GetImportKeys() != nil
-	if len(l.listPendingSources()) > 0 && now.Sub(l.electedAt) < recordCollectionPeriod || namesKey && len(c.state.ListUnreportedRouters()) > 0 {
+	if len(l.records.ListPendingSources()) > 0 && now.Sub(l.electedAt) < recordCollectionPeriod || namesKey && len(c.state.ListUnreportedRouters()) > 0 {
 		return fmt.Errorf("the recovery has not collected every key and revocation: %s", l.describeRecovery(now))
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/control/consensus"
+	"github.com/gulmora/gulmora/internal/control/recovery"
 	"github.com/gulmora/gulmora/internal/control/swapcheck"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -47,7 +48,10 @@ type leader struct {
 	siteWorkers map[string]siteWorkerList
 	// persistedLimitIndexes has, by node name, the log index of the TTL limit on its disk.
 	persistedLimitIndexes map[string]uint64
-	records               recordCollection
+	records               *recovery.Collector
+	// proposedRecord is the last epoch record that this leader appended to the log.
+	proposedRecord *controlv1.EpochRecord
+	recoverySeal   recoverySeal
 	// fence is valid only for its wave, and only if this leader proposed that commit.
 	fence fence
 	// releaseDeadline is when this leader's attempt at early activation is canceled.
@@ -110,7 +114,7 @@ func newLeader(coordinator *Coordinator) *leader {
 		routers:               map[string]*routerView{},
 		siteWorkers:           map[string]siteWorkerList{},
 		persistedLimitIndexes: map[string]uint64{},
-		records:               newRecordCollection(),
+		records:               recovery.NewCollector(coordinator.options.Name, coordinator.GetState, coordinator.options.Logger),
 		sealing:               sealTracker{stoppedAt: map[string]clock.Instant{}},
 	}
 }

@@ -33,6 +33,25 @@ func setPartitioned(sites []*site, isPartitioned bool) {
 	}
 }
 
+// convertToVersion5 leaves in record the part of the registry that v0.5.0 stores.
+func convertToVersion5(record *controlv1.EpochRecord) {
+	whole := record.GetRegistry()
+	record.Registry = &controlv1.Registry{LogIndex: whole.GetLogIndex(), Lineage: whole.GetLineage(), NameBindings: whole.GetNameBindings()}
+	for _, member := range whole.GetMembers() {
+		record.Registry.Members = append(record.Registry.Members, &controlv1.Member{
+			Name: member.GetName(), Role: member.GetRole(), Site: member.GetSite(), Address: member.GetAddress(), Slots: member.GetSlots(),
+			KeySha256: member.GetKeySha256(), Ephemeral: member.GetEphemeral(), MinSlots: member.GetMinSlots(), Drained: member.GetDrained(),
+		})
+	}
+}
+
+// convertToVersion4 is convertToVersion5 for v0.4.0, which stores no lineage and no origins.
+func convertToVersion4(record *controlv1.EpochRecord) {
+	convertToVersion5(record)
+	record.Registry.Lineage = nil
+	record.Registry.Members = slices.DeleteFunc(record.Registry.Members, func(member *controlv1.Member) bool { return member.GetRole() == "origin" })
+}
+
 func TestRestorePrefersTheLostHistoryToTheRegistryOfARevertedGroup(t *testing.T) {
 	for _, backupTime := range []string{"before the copy", "before the registration", "after the registration"} {
 		for _, restoreCount := range []int{1, 2} {
@@ -115,7 +134,7 @@ func TestOnlyAnAcceptedRegistrationKeepsTheSurvivingSlots(t *testing.T) {
 		f.registerSlots(1024)
 		f.restoreBackup(backup)
 		request := &controlv1.ExecuteRequest{}
-		require.NoError(t, prototext.Unmarshal([]byte(`command {register_node {`+test.registration+`}}`), request))
+		require.NoError(t, prototext.Unmarshal([]byte(`command {idempotency_key: "registration" register_node {`+test.registration+`}}`), request))
 		f.Register(request, test.caller, func(_ *controlv1.Member, err error) { require.Equal(t, test.isRefused, err != nil, name) })
 		f.runUntilRecovered()
 		require.Equal(t, test.expectedSlotCount, f.getRegisteredSlots(), name)
@@ -158,7 +177,7 @@ func TestUpgradedRouterAddsTheOriginsToItsRecord(t *testing.T) {
 	f.runFor(time.Second)
 	s := f.sites[0]
 	record := controlapi.CopyEpochRecord(s.holder.GetEpochRecord())
-	record.Registry.Members = slices.DeleteFunc(record.Registry.Members, func(member *controlv1.Member) bool { return member.GetRole() == "origin" })
+	convertToVersion4(record)
 	s.restartRouter(record)
 	f.runFor(time.Second)
 	require.NotNil(t, controlapi.FindMember(s.holder.GetEpochRecord().GetRegistry(), "origin"))
@@ -254,7 +273,7 @@ func TestNewerRegistryDropsNoOriginThatItCannotKnow(t *testing.T) {
 			f.execute(addition)
 		} else {
 			for _, s := range f.sites[1:] {
-				s.holder.GetEpochRecord().Registry.Lineage = nil // A router of an earlier release records no lineage and no origins.
+				convertToVersion4(s.holder.GetEpochRecord())
 			}
 		}
 		setPartitioned(f.sites, false)
@@ -376,8 +395,7 @@ func TestRouterOfAnEarlierReleaseDoesNotHideTheOriginsOfTheSameRegistry(t *testi
 	f.execute(`add_nodes {members {name: "origin" role: "origin" site: "s0" address: "host:2"}}`)
 	f.runFor(time.Second)
 	f.restoreBackup(backup)
-	registry := f.sites[0].holder.GetEpochRecord().GetRegistry()
-	registry.Members, registry.Lineage = slices.DeleteFunc(registry.Members, func(member *controlv1.Member) bool { return member.GetRole() == "origin" }), nil
+	convertToVersion4(f.sites[0].holder.GetEpochRecord())
 	f.recoverInOrder(f.sites[:1], false)
 	require.NotNil(t, f.findMember("origin"))
 }

@@ -40,7 +40,7 @@ func (l *leader) findRecoveryPromise(router string) (endsAt clock.Instant, hasRe
 
 // updateRecoverySeal discards the seal if a router's record has registered another router.
 func (l *leader) updateRecoverySeal() {
-	routers, known := l.listRegisteredRouters(), &l.records.seal
+	routers, known := l.listRegisteredRouters(), &l.recoverySeal
 	isUnsealed := func(router string) bool { return !slices.Contains(known.routers, router) }
 	if known.isComplete && (slices.Equal(routers, known.routers) || !slices.ContainsFunc(routers, isUnsealed)) {
 		return
@@ -60,8 +60,8 @@ func (l *leader) updateRecoverySeal() {
 
 // getExtensionWait returns the time until every extension of the lost log has ended. It requires a complete seal.
 func (l *leader) getExtensionWait(now clock.Instant) time.Duration {
-	endsAt := l.records.seal.endsAt
-	if l.records.seal.hasStoppedRouter || l.state.GetRecovery().GetHasRemovedRouter() {
+	endsAt := l.recoverySeal.endsAt
+	if l.recoverySeal.hasStoppedRouter || l.state.GetRecovery().GetHasRemovedRouter() {
 		endsAt = max(endsAt, l.restrictionAppendedAt.Add(l.config.toUpperBound(witness.MaxExtension)))
 	}
 	return endsAt.Sub(now)
@@ -69,7 +69,7 @@ func (l *leader) getExtensionWait(now clock.Instant) time.Duration {
 
 // describeUnsealedRouters returns "" once the seal is complete.
 func (l *leader) describeUnsealedRouters() string {
-	if l.updateRecoverySeal(); l.records.seal.isComplete {
+	if l.updateRecoverySeal(); l.recoverySeal.isComplete {
 		return ""
 	}
 	routers := slices.DeleteFunc(l.listRegisteredRouters(), func(router string) bool {

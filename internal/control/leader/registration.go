@@ -67,10 +67,7 @@ func (c *Coordinator) Register(request *controlv1.ExecuteRequest, caller Registr
 		check = c.leader.checkKeyReplacement
 	}
 	isCurrent, err := check(register, findEntry(), caller)
-	if err == nil && !register.GetLeave() && c.state.IsRecovering() {
-		c.leader.records.hasRegistered[register.GetMember().GetName()] = true
-	}
-	if isCurrent || err != nil {
+	if err != nil || isCurrent && !c.mustLogRegistration(register) {
 		reply(findEntry(), err)
 		return
 	}

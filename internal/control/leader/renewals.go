@@ -55,7 +55,7 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	c.leader.discardDivergentCapacity(request)
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
-	if isFleetRecord := c.leader.collectSiteRecords(request); isFleetRecord && c.leader.checkPosition(request) == nil {
+	if isFleetRecord := c.leader.records.AddRenewal(request); isFleetRecord && c.leader.checkPosition(request) == nil {
 		c.restoreAccess(request)
 		c.leader.queueBlocks(request, queued.receivedAt.Boot)
 	}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"github.com/gulmora/gulmora/internal/control/recovery"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -40,7 +41,7 @@ func (c *Coordinator) CheckBackupGroup(backupGroupID uint64) (err error) {
 		case backupGroupID == 0 || backupGroupID == served.groupID:
 			return nil
 		default:
-			err = RejectionError{newForeignBackupError(backupGroupID, served.groupID)}
+			err = RejectionError{recovery.NewForeignBackupError(backupGroupID, served.groupID)}
 		}
 	}
 	return err

@@ -75,7 +75,7 @@ func TestRestoreKeepsTheNameOfTheBackupsKey(t *testing.T) {
 	require.NoError(t, m.execute("import_keys {keys %s}", formatKey("web")))
 	backupDigest := m.GetAccess().GetApiKeys().GetKeys()[0].GetSha256()
 	m.index += 100
-	m.BeginRestore(m.index, nil, nil)
+	m.BeginRecovery(m.index, nil)
 	m.RecordChange(&controlv1.Change{LogIndex: m.index, Operation: state.OperationRestore})
 	report := fmt.Sprintf(`restore_access {api_keys {keys {name: "web" sha256: %s}}}`, formatDigest("reverted"))
 	require.NoError(t, m.execute("%s", report))

@@ -29,7 +29,7 @@ func (t transition) executeOnce(command *controlv1.Command) (*controlv1.Rollout,
 	}
 	result := find(t.snapshot.GetCommandResults(), func(result *controlv1.CommandResult) bool { return result.GetIdempotencyKey() == key })
 	if result == nil {
-		rollout, err := t.executeAndRecord(command)
+		rollout, err := t.executeAndRetain(command)
 		result = &controlv1.CommandResult{IdempotencyKey: key, RolloutId: rollout.GetId()}
 		if err != nil {
 			result.Rejection = truncateText(err.Error())
@@ -54,7 +54,7 @@ func (t transition) execute(command *controlv1.Command) (*controlv1.Rollout, err
 	// Recovery can need these commands, to exclude routers that will not return and to restore revocations.
 	switch operation := command.GetOperation().(type) {
 	case *controlv1.Command_AddNodes:
-		if operation.AddNodes.GetAreRecorded() && t.GetClusterVersion() >= core.ClusterVersion5 {
+		if operation.AddNodes.GetAreRecorded() && t.GetClusterVersion() == core.ClusterVersion5 {
 			return nil, t.restoreMembers(operation.AddNodes)
 		}
 		return nil, t.addNodes(operation.AddNodes.GetMembers())

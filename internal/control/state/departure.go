@@ -91,3 +91,39 @@ func (t transition) recordFormerKey(member *controlv1.Member) {
 		t.snapshot.FormerKeys = appendBounded(t.snapshot.GetFormerKeys(), member.GetKeySha256(), MaxMemberCount)
 	}
 }
+
+// admitReplacedKeys adds a departure without a key for each of names that had left before the loss, and is not registered.
+// Such a worker may have returned in the lost log, replaced its key and left again.
+func (t transition) admitReplacedKeys(names []string) {
+	latestDepartures := map[string]*controlv1.Member{}
+	for _, departed := range t.snapshot.GetDepartedWorkers() {
+		latestDepartures[departed.GetName()] = departed
+	}
+	for _, name := range names {
+		if departed := latestDepartures[name]; len(departed.GetKeySha256()) > 0 && controlapi.FindMember(t.desired.GetRegistry(), name) == nil {
+			latestDepartures[name] = &controlv1.Member{Name: name, Site: departed.GetSite(), Drained: departed.GetDrained()}
+			t.snapshot.DepartedWorkers = appendBounded(t.snapshot.GetDepartedWorkers(), latestDepartures[name], MaxMemberCount)
+		}
+	}
+}
+
+// restoreDepartures skips any of names that is no longer an ephemeral worker.
+func (t transition) restoreDepartures(names []string) error {
+	t.admitReplacedKeys(names)
+	var departed []string
+	isDepartedKey := map[string]bool{}
+	for _, name := range names {
+		if member := controlapi.FindMember(t.desired.GetRegistry(), name); member.GetEphemeral() && t.GetClusterVersion() >= core.ClusterVersion5 {
+			// The worker may have replaced its key in the lost log.
+			departure := &controlv1.Member{Name: name, Site: member.GetSite(), Drained: member.GetDrained()}
+			t.snapshot.DepartedWorkers = appendBounded(t.snapshot.GetDepartedWorkers(), departure, MaxMemberCount)
+			departed, isDepartedKey[string(member.GetKeySha256())] = append(departed, name), true
+		}
+	}
+	if len(departed) == 0 {
+		return nil
+	}
+	err := t.deleteMembers(departed...)
+	t.snapshot.FormerKeys = slices.DeleteFunc(t.snapshot.GetFormerKeys(), func(key []byte) bool { return isDepartedKey[string(key)] })
+	return err
+}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -50,15 +51,6 @@ func (s *State) BeginRecovery(index uint64, action *controlv1.Action) {
 	t.snapshot.Holders = nil
 	t.clearFencing()
 	t.stampDesiredState()
-}
-
-// BeginRestore is BeginRecovery for a backup. replaced is the result of NewReplacedState before the backup was loaded.
-func (s *State) BeginRestore(index uint64, action *controlv1.Action, replaced *controlv1.DesiredState) {
-	position := controlapi.GetPosition(nil, s.desired)
-	s.BeginRecovery(index, action)
-	if recovery := s.GetRecovery(); replaced != nil && s.GetClusterVersion() >= core.ClusterVersion5 {
-		recovery.ReplacedState, recovery.IsBackupInReplacedLog = replaced, controlapi.IsAncestor(position, replaced)
-	}
 }
 
 // recordEpoch accepts the record of any router, because the registry may be
@@ -154,21 +146,22 @@ func (t transition) recordRecoveryRemovals(edited *controlv1.Registry) {
 
 // finishRecovery commits the newest state that any node knows, under epochs above every reported one.
 func (t transition) finishRecovery(finish *controlv1.FinishRecovery) error {
-	if !t.IsRecovering() || finish.GetRecoveryIndex() != t.GetRecoveryIndex() {
-		return fmt.Errorf("recovery %d is not in progress", finish.GetRecoveryIndex())
+	if err := t.checkRecoveryIndex(finish.GetRecoveryIndex()); err != nil {
+		return err
 	}
 	if routers := slices.DeleteFunc(t.ListUnreportedRouters(), t.isExemptInVersion1); len(routers) > 0 {
 		return fmt.Errorf("routers %v have not reported their epochs", routers)
 	}
-	record := t.snapshot.GetRecovery().GetEpochRecord()
+	recovery := t.GetRecovery()
+	record := recovery.GetEpochRecord()
 	if t.GetClusterVersion() >= core.ClusterVersion5 {
 		// Every cohort gets an epoch above all earlier ones, so the rule may change although the cohorts are split.
-		t.desired.ClientIdsOnAnyKey = !t.GetRecovery().GetHasOutdatedRouter()
+		t.desired.ClientIdsOnAnyKey = !recovery.GetHasOutdatedRouter()
 	}
 	t.snapshot.Recovery, t.snapshot.HighestEpoch = nil, record.GetHighestEpoch()
 	t.restartLineage(finish)
 	t.bindNames(finish.GetNameBindings())
-	if err := t.restoreDepartures(finish.GetDepartedWorkers()); err != nil {
+	if err := cmp.Or(t.completeAdoption(recovery, finish.GetRemovedNodes()), t.restoreDepartures(finish.GetDepartedWorkers())); err != nil {
 		return err
 	}
 	if finish.GetServing() != nil {

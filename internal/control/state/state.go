@@ -150,6 +150,8 @@ func (t transition) applyOperation(entry *controlv1.Entry) (*controlv1.Rollout, 
 		return nil, t.completeRevocations(operation.RevokeNodes)
 	case *controlv1.Entry_CompleteJoin:
 		return nil, t.completeJoin(operation.CompleteJoin)
+	case *controlv1.Entry_AdoptRegistry:
+		return nil, t.adoptRegistry(operation.AdoptRegistry)
 	case *controlv1.Entry_FinishRecovery:
 		return nil, t.finishRecovery(operation.FinishRecovery)
 	case *controlv1.Entry_UpdateSwaps:

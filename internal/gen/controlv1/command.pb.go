@@ -861,14 +861,13 @@ func (x *AbortRollout) GetReason() string {
 type AddNodes struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	// Set by the leader during recovery: the members are from a router's record of a newer registry,
-	// and replace the registered workers of their names. It is ignored below cluster version 5.
+	// Only a leader of cluster version 5 sets these four, during a recovery: the members are from a router's record, and replace the registered ones.
 	AreRecorded bool `protobuf:"varint,100,opt,name=are_recorded,json=areRecorded,proto3" json:"are_recorded,omitempty"`
-	// With are_recorded: twice that registry's log index, plus 1 if its router records origins, plus 2^63 unless it is from the log that a restore replaced.
+	// Orders that record among those of the recovery.
 	RegistryRank uint64 `protobuf:"varint,101,opt,name=registry_rank,json=registryRank,proto3" json:"registry_rank,omitempty"`
-	// With are_recorded: that registry's log index and lineage.
+	// The record's log index and lineage.
 	Source *Registry `protobuf:"bytes,102,opt,name=source,proto3" json:"source,omitempty"`
-	// With are_recorded: the names in Recovery.restored_nodes that this registry no longer has.
+	// The names in Recovery.restored_nodes that the record no longer has.
 	DroppedNodes  []string `protobuf:"bytes,103,rep,name=dropped_nodes,json=droppedNodes,proto3" json:"dropped_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

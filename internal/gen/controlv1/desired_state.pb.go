@@ -618,7 +618,7 @@ func (x *Version) GetSizeBytes() int64 {
 	return 0
 }
 
-// Registry is the part of the desired state that is large and rarely changes.
+// Registry is the part of the desired state that is large and rarely changes. Routers store it, so every field survives a recovery.
 type Registry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Index of the log entry that last changed this message.
@@ -633,10 +633,12 @@ type Registry struct {
 	// may have been pushed after the backup from which the group was restored.
 	RemovedVersions []*RemovedVersion `protobuf:"bytes,5,rep,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
 	Access          *Access           `protobuf:"bytes,40,opt,name=access,proto3" json:"access,omitempty"`
-	// Only in an epoch record, in place of the versions and tombstones: the first 8 bytes of each digest, by the XXH64 of its name.
+	// Only in an epoch record: the first 8 bytes of the digest of every version that the router has seen, by the XXH64 of its name.
 	NameBindings map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Only in an epoch record: the lineage of the desired state that had this registry. Absent if a binary below cluster version 5 wrote it.
-	Lineage       *Lineage `protobuf:"bytes,141,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,141,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Only in an epoch record: it lacks nothing but the control nodes and `access`. A binary below cluster version 6 records only some fields of the members.
+	IsWhole       bool `protobuf:"varint,240,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +727,13 @@ func (x *Registry) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Registry) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
 }
 
 // RegistryDelta turns the registry of `base_log_index` into a later one.
@@ -1137,7 +1146,7 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\x8d\x04\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\xa9\x04\n" +
 	"\bRegistry\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.gulmora.control.v1.MemberR\amembers\x12#\n" +
@@ -1146,7 +1155,8 @@ const file_gulmora_control_v1_desired_state_proto_rawDesc = "" +
 	"\x10removed_versions\x18\x05 \x03(\v2\".gulmora.control.v1.RemovedVersionR\x0fremovedVersions\x122\n" +
 	"\x06access\x18( \x01(\v2\x1a.gulmora.control.v1.AccessR\x06access\x12T\n" +
 	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Registry.NameBindingsEntryR\fnameBindings\x126\n" +
-	"\alineage\x18\x8d\x01 \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x1a?\n" +
+	"\alineage\x18\x8d\x01 \x01(\v2\x1b.gulmora.control.v1.LineageR\alineage\x12\x1a\n" +
+	"\bis_whole\x18\xf0\x01 \x01(\bR\aisWhole\x1a?\n" +
 	"\x11NameBindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x94\x02\n" +

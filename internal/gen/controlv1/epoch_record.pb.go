@@ -31,7 +31,7 @@ type EpochRecord struct {
 	Epoch    uint64    `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Version  *Version  `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	TtlLimit *TtlLimit `protobuf:"bytes,4,opt,name=ttl_limit,json=ttlLimit,proto3" json:"ttl_limit,omitempty"`
-	// Only on a router's disk: the log index, routers, workers and origins of the newest registry.
+	// Only on a router's disk: the newest registry.
 	Registry *Registry `protobuf:"bytes,5,opt,name=registry,proto3" json:"registry,omitempty"`
 	// Absent if a binary of cluster version 3 wrote the record.
 	Serving *ServingState `protobuf:"bytes,6,opt,name=serving,proto3" json:"serving,omitempty"`

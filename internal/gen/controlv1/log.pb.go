@@ -57,6 +57,7 @@ type Entry struct {
 	//	*Entry_BlockHolder
 	//	*Entry_RevokeNodes
 	//	*Entry_SetWithdrawnSites
+	//	*Entry_AdoptRegistry
 	Operation     isEntry_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -336,6 +337,15 @@ func (x *Entry) GetSetWithdrawnSites() *SetWithdrawnSites {
 	return nil
 }
 
+func (x *Entry) GetAdoptRegistry() *AdoptRegistry {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_AdoptRegistry); ok {
+			return x.AdoptRegistry
+		}
+	}
+	return nil
+}
+
 type isEntry_Operation interface {
 	isEntry_Operation()
 }
@@ -436,6 +446,10 @@ type Entry_SetWithdrawnSites struct {
 	SetWithdrawnSites *SetWithdrawnSites `protobuf:"bytes,80,opt,name=set_withdrawn_sites,json=setWithdrawnSites,proto3,oneof"`
 }
 
+type Entry_AdoptRegistry struct {
+	AdoptRegistry *AdoptRegistry `protobuf:"bytes,240,opt,name=adopt_registry,json=adoptRegistry,proto3,oneof"`
+}
+
 func (*Entry_Command) isEntry_Operation() {}
 
 func (*Entry_RenewLeases) isEntry_Operation() {}
@@ -483,6 +497,8 @@ func (*Entry_BlockHolder) isEntry_Operation() {}
 func (*Entry_RevokeNodes) isEntry_Operation() {}
 
 func (*Entry_SetWithdrawnSites) isEntry_Operation() {}
+
+func (*Entry_AdoptRegistry) isEntry_Operation() {}
 
 type RenewLeases struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1291,6 +1307,60 @@ func (x *Preload) GetRolloutId() uint64 {
 	return 0
 }
 
+// AdoptRegistry replaces the registry during a recovery, and replays the commands that the new one lacks. It needs cluster version 6.
+type AdoptRegistry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryIndex uint64                 `protobuf:"varint,1,opt,name=recovery_index,json=recoveryIndex,proto3" json:"recovery_index,omitempty"`
+	// A router's EpochRecord.registry. If it is absent, the recovery returns to Recovery.surviving_registry.
+	Registry      *Registry `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptRegistry) Reset() {
+	*x = AdoptRegistry{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptRegistry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptRegistry) ProtoMessage() {}
+
+func (x *AdoptRegistry) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptRegistry.ProtoReflect.Descriptor instead.
+func (*AdoptRegistry) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AdoptRegistry) GetRecoveryIndex() uint64 {
+	if x != nil {
+		return x.RecoveryIndex
+	}
+	return 0
+}
+
+func (x *AdoptRegistry) GetRegistry() *Registry {
+	if x != nil {
+		return x.Registry
+	}
+	return nil
+}
+
 // FinishRecovery commits an epoch above all reported ones.
 type FinishRecovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1302,14 +1372,16 @@ type FinishRecovery struct {
 	// The ephemeral workers that left in the lost log, or that had left before and may have returned in it. It is ignored below cluster version 5.
 	DepartedWorkers []string `protobuf:"bytes,100,rep,name=departed_workers,json=departedWorkers,proto3" json:"departed_workers,omitempty"`
 	// The union of the routers' Registry.name_bindings. It is ignored below cluster version 5.
-	NameBindings  map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	NameBindings map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Those of Recovery.unlisted_nodes that have not reported, and are not in `departed_workers`.
+	RemovedNodes  []string `protobuf:"bytes,240,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishRecovery) Reset() {
 	*x = FinishRecovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1393,7 @@ func (x *FinishRecovery) String() string {
 func (*FinishRecovery) ProtoMessage() {}
 
 func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[15]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1406,7 @@ func (x *FinishRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecovery.ProtoReflect.Descriptor instead.
 func (*FinishRecovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinishRecovery) GetRecoveryIndex() uint64 {
@@ -1372,6 +1444,13 @@ func (x *FinishRecovery) GetNameBindings() map[uint64]uint64 {
 	return nil
 }
 
+func (x *FinishRecovery) GetRemovedNodes() []string {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
 // RaiseClusterVersion selects the rules by which all later entries apply.
 type RaiseClusterVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1384,7 +1463,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1475,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[16]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1488,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -1475,13 +1554,15 @@ type Snapshot struct {
 	NameBindings map[uint64]uint64 `protobuf:"bytes,140,rep,name=name_bindings,json=nameBindings,proto3" json:"name_bindings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Absent until a worker with an engine_build registers.
 	EngineBaseline *EngineBaseline `protobuf:"bytes,190,opt,name=engine_baseline,json=engineBaseline,proto3" json:"engine_baseline,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent below cluster version 6, and from the end of a recovery until the next command.
+	ReplayLog     *ReplayLog `protobuf:"bytes,240,opt,name=replay_log,json=replayLog,proto3" json:"replay_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1574,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[17]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1587,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetStateMachineVersion() uint32 {
@@ -1670,6 +1751,146 @@ func (x *Snapshot) GetEngineBaseline() *EngineBaseline {
 	return nil
 }
 
+func (x *Snapshot) GetReplayLog() *ReplayLog {
+	if x != nil {
+		return x.ReplayLog
+	}
+	return nil
+}
+
+// ReplayLog is the latest commands that edited the registry. A recovery replays them on a registry that lacks them.
+type ReplayLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has every such command after this entry.
+	BaseIndex uint64 `protobuf:"varint,1,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	// Oldest first.
+	Commands []*RetainedCommand `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The encoded size of `commands`.
+	SizeBytes     int64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayLog) Reset() {
+	*x = ReplayLog{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayLog) ProtoMessage() {}
+
+func (x *ReplayLog) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayLog.ProtoReflect.Descriptor instead.
+func (*ReplayLog) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReplayLog) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *ReplayLog) GetCommands() []*RetainedCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+func (x *ReplayLog) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+// RetainedCommand is an Entry whose command was accepted.
+type RetainedCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LogIndex      uint64                 `protobuf:"varint,1,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LeaderId      uint64                 `protobuf:"fixed64,2,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	Action        *Action                `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	Command       *Command               `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedCommand) Reset() {
+	*x = RetainedCommand{}
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedCommand) ProtoMessage() {}
+
+func (x *RetainedCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedCommand.ProtoReflect.Descriptor instead.
+func (*RetainedCommand) Descriptor() ([]byte, []int) {
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RetainedCommand) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *RetainedCommand) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *RetainedCommand) GetAction() *Action {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
+func (x *RetainedCommand) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 // Holder is a router incarnation whose expiry is not logged yet.
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1694,7 +1915,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1927,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[18]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1940,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Holder) GetRenewal() *Renewal {
@@ -1797,7 +2018,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2030,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[19]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2043,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommandResult) GetIdempotencyKey() string {
@@ -1859,18 +2080,18 @@ type Recovery struct {
 	HasRemovedRouter bool `protobuf:"varint,5,opt,name=has_removed_router,json=hasRemovedRouter,proto3" json:"has_removed_router,omitempty"`
 	// A router below cluster version 4 has reported. False below cluster version 5.
 	HasOutdatedRouter bool `protobuf:"varint,6,opt,name=has_outdated_router,json=hasOutdatedRouter,proto3" json:"has_outdated_router,omitempty"`
-	// The nodes that were removed during this recovery. Sorted. Empty below cluster version 5.
-	RemovedNodes []string `protobuf:"bytes,7,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
-	// The AddNodes.registry_rank of `restored_registry`.
-	RestoredRegistryRank uint64 `protobuf:"varint,8,opt,name=restored_registry_rank,json=restoredRegistryRank,proto3" json:"restored_registry_rank,omitempty"`
-	// The log index and lineage of the log that a restore replaced, if it had a group ID. Absent below cluster version 5.
-	ReplacedState *DesiredState `protobuf:"bytes,9,opt,name=replaced_state,json=replacedState,proto3" json:"replaced_state,omitempty"`
-	// The replaced log had every entry of the backup.
-	IsBackupInReplacedLog bool `protobuf:"varint,10,opt,name=is_backup_in_replaced_log,json=isBackupInReplacedLog,proto3" json:"is_backup_in_replaced_log,omitempty"`
-	// The latest AddNodes.source of this recovery.
+	// Only leaders of cluster version 5 read these five.
+	RemovedNodes          []string      `protobuf:"bytes,7,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RestoredRegistryRank  uint64        `protobuf:"varint,8,opt,name=restored_registry_rank,json=restoredRegistryRank,proto3" json:"restored_registry_rank,omitempty"`
+	ReplacedState         *DesiredState `protobuf:"bytes,9,opt,name=replaced_state,json=replacedState,proto3" json:"replaced_state,omitempty"`
+	IsBackupInReplacedLog bool          `protobuf:"varint,10,opt,name=is_backup_in_replaced_log,json=isBackupInReplacedLog,proto3" json:"is_backup_in_replaced_log,omitempty"`
+	RestoredNodes         []string      `protobuf:"bytes,12,rep,name=restored_nodes,json=restoredNodes,proto3" json:"restored_nodes,omitempty"`
+	// The log_index, lineage and is_whole of the latest AdoptRegistry.registry or AddNodes.source.
 	RestoredRegistry *Registry `protobuf:"bytes,11,opt,name=restored_registry,json=restoredRegistry,proto3" json:"restored_registry,omitempty"`
-	// The nodes that are registered only because a router's record has them. Sorted.
-	RestoredNodes []string `protobuf:"bytes,12,rep,name=restored_nodes,json=restoredNodes,proto3" json:"restored_nodes,omitempty"`
+	// The registry before the first AdoptRegistry.
+	SurvivingRegistry *Registry `protobuf:"bytes,240,opt,name=surviving_registry,json=survivingRegistry,proto3" json:"surviving_registry,omitempty"`
+	// The nodes of `surviving_registry` that left in the lost log, and that no command has added since. Sorted.
+	UnlistedNodes []string `protobuf:"bytes,241,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`
 	// The routers that an operator drained during this recovery, which states that they are stopped. Sorted. Empty below cluster version 6.
 	StoppedRouters []string `protobuf:"bytes,160,rep,name=stopped_routers,json=stoppedRouters,proto3" json:"stopped_routers,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1879,7 +2100,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[20]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2112,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[20]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2125,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recovery) GetLogIndex() uint64 {
@@ -1977,6 +2198,13 @@ func (x *Recovery) GetIsBackupInReplacedLog() bool {
 	return false
 }
 
+func (x *Recovery) GetRestoredNodes() []string {
+	if x != nil {
+		return x.RestoredNodes
+	}
+	return nil
+}
+
 func (x *Recovery) GetRestoredRegistry() *Registry {
 	if x != nil {
 		return x.RestoredRegistry
@@ -1984,9 +2212,16 @@ func (x *Recovery) GetRestoredRegistry() *Registry {
 	return nil
 }
 
-func (x *Recovery) GetRestoredNodes() []string {
+func (x *Recovery) GetSurvivingRegistry() *Registry {
 	if x != nil {
-		return x.RestoredNodes
+		return x.SurvivingRegistry
+	}
+	return nil
+}
+
+func (x *Recovery) GetUnlistedNodes() []string {
+	if x != nil {
+		return x.UnlistedNodes
 	}
 	return nil
 }
@@ -2010,7 +2245,7 @@ type EngineBaseline struct {
 
 func (x *EngineBaseline) Reset() {
 	*x = EngineBaseline{}
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[21]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2257,7 @@ func (x *EngineBaseline) String() string {
 func (*EngineBaseline) ProtoMessage() {}
 
 func (x *EngineBaseline) ProtoReflect() protoreflect.Message {
-	mi := &file_gulmora_control_v1_log_proto_msgTypes[21]
+	mi := &file_gulmora_control_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2270,7 @@ func (x *EngineBaseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineBaseline.ProtoReflect.Descriptor instead.
 func (*EngineBaseline) Descriptor() ([]byte, []int) {
-	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_gulmora_control_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EngineBaseline) GetEpoch() uint64 {
@@ -2056,7 +2291,7 @@ var File_gulmora_control_v1_log_proto protoreflect.FileDescriptor
 
 const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/fencing.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\x94\x0f\n" +
+	"\x1cgulmora/control/v1/log.proto\x12\x12gulmora.control.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1dgulmora/control/v1/bake.proto\x1a gulmora/control/v1/command.proto\x1a&gulmora/control/v1/desired_state.proto\x1a%gulmora/control/v1/epoch_record.proto\x1a gulmora/control/v1/fencing.proto\x1a%gulmora/control/v1/node_service.proto\x1a\"gulmora/control/v1/reference.proto\x1a gulmora/control/v1/rollout.proto\x1a\x1dgulmora/control/v1/swap.proto\"\xe1\x0f\n" +
 	"\x05Entry\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x122\n" +
 	"\x06action\x18\x02 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x12\x1b\n" +
@@ -2086,7 +2321,8 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\rsuspend_sites\x18\xa4\x01 \x01(\v2 .gulmora.control.v1.SuspendSitesH\x00R\fsuspendSites\x12E\n" +
 	"\fblock_holder\x18\xa5\x01 \x01(\v2\x1f.gulmora.control.v1.BlockHolderH\x00R\vblockHolder\x12D\n" +
 	"\frevoke_nodes\x18Z \x01(\v2\x1f.gulmora.control.v1.RevokeNodesH\x00R\vrevokeNodes\x12W\n" +
-	"\x13set_withdrawn_sites\x18P \x01(\v2%.gulmora.control.v1.SetWithdrawnSitesH\x00R\x11setWithdrawnSitesB\v\n" +
+	"\x13set_withdrawn_sites\x18P \x01(\v2%.gulmora.control.v1.SetWithdrawnSitesH\x00R\x11setWithdrawnSites\x12K\n" +
+	"\x0eadopt_registry\x18\xf0\x01 \x01(\v2!.gulmora.control.v1.AdoptRegistryH\x00R\radoptRegistryB\v\n" +
 	"\toperation\"\xc4\x01\n" +
 	"\vRenewLeases\x127\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RenewalR\brenewals\x12+\n" +
@@ -2149,13 +2385,17 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x10replaced_workers\x18\xbe\x01 \x03(\tR\x0freplacedWorkers\".\n" +
 	"\aPreload\x12\x1d\n" +
 	"\n" +
-	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"\xd2\x03\n" +
+	"rollout_id\x18\x01 \x01(\x04R\trolloutIdJ\x04\b\x02\x10\x03\"p\n" +
+	"\rAdoptRegistry\x12%\n" +
+	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x128\n" +
+	"\bregistry\x18\x02 \x01(\v2\x1c.gulmora.control.v1.RegistryR\bregistry\"\xf8\x03\n" +
 	"\x0eFinishRecovery\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12:\n" +
 	"\aserving\x18\x02 \x01(\v2 .gulmora.control.v1.ServingStateR\aserving\x12U\n" +
 	"\vassignments\x18\x03 \x03(\v23.gulmora.control.v1.FinishRecovery.AssignmentsEntryR\vassignments\x12)\n" +
 	"\x10departed_workers\x18d \x03(\tR\x0fdepartedWorkers\x12Z\n" +
-	"\rname_bindings\x18\x8c\x01 \x03(\v24.gulmora.control.v1.FinishRecovery.NameBindingsEntryR\fnameBindings\x1a>\n" +
+	"\rname_bindings\x18\x8c\x01 \x03(\v24.gulmora.control.v1.FinishRecovery.NameBindingsEntryR\fnameBindings\x12$\n" +
+	"\rremoved_nodes\x18\xf0\x01 \x03(\tR\fremovedNodes\x1a>\n" +
 	"\x10AssignmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
@@ -2164,7 +2404,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"R\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12!\n" +
-	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xa7\f\n" +
+	"\fleader_state\x18\x02 \x01(\fR\vleaderState\"\xe6\f\n" +
 	"\bSnapshot\x122\n" +
 	"\x15state_machine_version\x18\x01 \x01(\rR\x13stateMachineVersion\x12E\n" +
 	"\rdesired_state\x18\x02 \x01(\v2 .gulmora.control.v1.DesiredStateR\fdesiredState\x124\n" +
@@ -2190,7 +2430,9 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x14witness_change_index\x18\xa3\x01 \x01(\x04R\x12witnessChangeIndex\x12$\n" +
 	"\rremoved_sites\x18\x8d\x01 \x03(\tR\fremovedSites\x12T\n" +
 	"\rname_bindings\x18\x8c\x01 \x03(\v2..gulmora.control.v1.Snapshot.NameBindingsEntryR\fnameBindings\x12L\n" +
-	"\x0fengine_baseline\x18\xbe\x01 \x01(\v2\".gulmora.control.v1.EngineBaselineR\x0eengineBaseline\x1aD\n" +
+	"\x0fengine_baseline\x18\xbe\x01 \x01(\v2\".gulmora.control.v1.EngineBaselineR\x0eengineBaseline\x12=\n" +
+	"\n" +
+	"replay_log\x18\xf0\x01 \x01(\v2\x1d.gulmora.control.v1.ReplayLogR\treplayLog\x1aD\n" +
 	"\x16SiteChangeIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
@@ -2199,7 +2441,18 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
 	"\x11NameBindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8a\x01\n" +
+	"\tReplayLog\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\x01 \x01(\x04R\tbaseIndex\x12?\n" +
+	"\bcommands\x18\x02 \x03(\v2#.gulmora.control.v1.RetainedCommandR\bcommands\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\xb6\x01\n" +
+	"\x0fRetainedCommand\x12\x1b\n" +
+	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tleader_id\x18\x02 \x01(\x06R\bleaderId\x122\n" +
+	"\x06action\x18\x03 \x01(\v2\x1a.gulmora.control.v1.ActionR\x06action\x125\n" +
+	"\acommand\x18\x04 \x01(\v2\x1b.gulmora.control.v1.CommandR\acommand\"\xc2\x02\n" +
 	"\x06Holder\x125\n" +
 	"\arenewal\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RenewalR\arenewal\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1f\n" +
@@ -2216,7 +2469,7 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x02 \x01(\x04R\trolloutId\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"\x8f\x05\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\"\x85\x06\n" +
 	"\bRecovery\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12#\n" +
 	"\rsettled_nodes\x18\x02 \x03(\tR\fsettledNodes\x12B\n" +
@@ -2228,9 +2481,11 @@ const file_gulmora_control_v1_log_proto_rawDesc = "" +
 	"\x16restored_registry_rank\x18\b \x01(\x04R\x14restoredRegistryRank\x12G\n" +
 	"\x0ereplaced_state\x18\t \x01(\v2 .gulmora.control.v1.DesiredStateR\rreplacedState\x128\n" +
 	"\x19is_backup_in_replaced_log\x18\n" +
-	" \x01(\bR\x15isBackupInReplacedLog\x12I\n" +
-	"\x11restored_registry\x18\v \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10restoredRegistry\x12%\n" +
-	"\x0erestored_nodes\x18\f \x03(\tR\rrestoredNodes\x12(\n" +
+	" \x01(\bR\x15isBackupInReplacedLog\x12%\n" +
+	"\x0erestored_nodes\x18\f \x03(\tR\rrestoredNodes\x12I\n" +
+	"\x11restored_registry\x18\v \x01(\v2\x1c.gulmora.control.v1.RegistryR\x10restoredRegistry\x12L\n" +
+	"\x12surviving_registry\x18\xf0\x01 \x01(\v2\x1c.gulmora.control.v1.RegistryR\x11survivingRegistry\x12&\n" +
+	"\x0eunlisted_nodes\x18\xf1\x01 \x03(\tR\runlistedNodes\x12(\n" +
 	"\x0fstopped_routers\x18\xa0\x01 \x03(\tR\x0estoppedRouters\">\n" +
 	"\x0eEngineBaseline\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2248,7 +2503,7 @@ func file_gulmora_control_v1_log_proto_rawDescGZIP() []byte {
 	return file_gulmora_control_v1_log_proto_rawDescData
 }
 
-var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_gulmora_control_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: gulmora.control.v1.Entry
 	(*RenewLeases)(nil),           // 1: gulmora.control.v1.RenewLeases
@@ -2265,42 +2520,45 @@ var file_gulmora_control_v1_log_proto_goTypes = []any{
 	(*SetWithdrawnSites)(nil),     // 12: gulmora.control.v1.SetWithdrawnSites
 	(*CompleteJoin)(nil),          // 13: gulmora.control.v1.CompleteJoin
 	(*Preload)(nil),               // 14: gulmora.control.v1.Preload
-	(*FinishRecovery)(nil),        // 15: gulmora.control.v1.FinishRecovery
-	(*RaiseClusterVersion)(nil),   // 16: gulmora.control.v1.RaiseClusterVersion
-	(*Snapshot)(nil),              // 17: gulmora.control.v1.Snapshot
-	(*Holder)(nil),                // 18: gulmora.control.v1.Holder
-	(*CommandResult)(nil),         // 19: gulmora.control.v1.CommandResult
-	(*Recovery)(nil),              // 20: gulmora.control.v1.Recovery
-	(*EngineBaseline)(nil),        // 21: gulmora.control.v1.EngineBaseline
-	nil,                           // 22: gulmora.control.v1.AssignWorkers.ChangesEntry
-	nil,                           // 23: gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	nil,                           // 24: gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	nil,                           // 25: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	nil,                           // 26: gulmora.control.v1.Snapshot.SuspensionIndexesEntry
-	nil,                           // 27: gulmora.control.v1.Snapshot.NameBindingsEntry
-	(*Action)(nil),                // 28: gulmora.control.v1.Action
-	(*Command)(nil),               // 29: gulmora.control.v1.Command
-	(*UpdateSwaps)(nil),           // 30: gulmora.control.v1.UpdateSwaps
-	(*UpdateReferences)(nil),      // 31: gulmora.control.v1.UpdateReferences
-	(*SetWitnesses)(nil),          // 32: gulmora.control.v1.SetWitnesses
-	(*SetExtensionLimit)(nil),     // 33: gulmora.control.v1.SetExtensionLimit
-	(*RecordSeal)(nil),            // 34: gulmora.control.v1.RecordSeal
-	(*SuspendSites)(nil),          // 35: gulmora.control.v1.SuspendSites
-	(*BlockHolder)(nil),           // 36: gulmora.control.v1.BlockHolder
-	(*Renewal)(nil),               // 37: gulmora.control.v1.Renewal
-	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
-	(*BakeEvidence)(nil),          // 39: gulmora.control.v1.BakeEvidence
-	(*ServingState)(nil),          // 40: gulmora.control.v1.ServingState
-	(*DesiredState)(nil),          // 41: gulmora.control.v1.DesiredState
-	(*Rollout)(nil),               // 42: gulmora.control.v1.Rollout
-	(*Change)(nil),                // 43: gulmora.control.v1.Change
-	(*Member)(nil),                // 44: gulmora.control.v1.Member
-	(*EpochRecord)(nil),           // 45: gulmora.control.v1.EpochRecord
-	(*Registry)(nil),              // 46: gulmora.control.v1.Registry
+	(*AdoptRegistry)(nil),         // 15: gulmora.control.v1.AdoptRegistry
+	(*FinishRecovery)(nil),        // 16: gulmora.control.v1.FinishRecovery
+	(*RaiseClusterVersion)(nil),   // 17: gulmora.control.v1.RaiseClusterVersion
+	(*Snapshot)(nil),              // 18: gulmora.control.v1.Snapshot
+	(*ReplayLog)(nil),             // 19: gulmora.control.v1.ReplayLog
+	(*RetainedCommand)(nil),       // 20: gulmora.control.v1.RetainedCommand
+	(*Holder)(nil),                // 21: gulmora.control.v1.Holder
+	(*CommandResult)(nil),         // 22: gulmora.control.v1.CommandResult
+	(*Recovery)(nil),              // 23: gulmora.control.v1.Recovery
+	(*EngineBaseline)(nil),        // 24: gulmora.control.v1.EngineBaseline
+	nil,                           // 25: gulmora.control.v1.AssignWorkers.ChangesEntry
+	nil,                           // 26: gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	nil,                           // 27: gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	nil,                           // 28: gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	nil,                           // 29: gulmora.control.v1.Snapshot.SuspensionIndexesEntry
+	nil,                           // 30: gulmora.control.v1.Snapshot.NameBindingsEntry
+	(*Action)(nil),                // 31: gulmora.control.v1.Action
+	(*Command)(nil),               // 32: gulmora.control.v1.Command
+	(*UpdateSwaps)(nil),           // 33: gulmora.control.v1.UpdateSwaps
+	(*UpdateReferences)(nil),      // 34: gulmora.control.v1.UpdateReferences
+	(*SetWitnesses)(nil),          // 35: gulmora.control.v1.SetWitnesses
+	(*SetExtensionLimit)(nil),     // 36: gulmora.control.v1.SetExtensionLimit
+	(*RecordSeal)(nil),            // 37: gulmora.control.v1.RecordSeal
+	(*SuspendSites)(nil),          // 38: gulmora.control.v1.SuspendSites
+	(*BlockHolder)(nil),           // 39: gulmora.control.v1.BlockHolder
+	(*Renewal)(nil),               // 40: gulmora.control.v1.Renewal
+	(*durationpb.Duration)(nil),   // 41: google.protobuf.Duration
+	(*BakeEvidence)(nil),          // 42: gulmora.control.v1.BakeEvidence
+	(*Registry)(nil),              // 43: gulmora.control.v1.Registry
+	(*ServingState)(nil),          // 44: gulmora.control.v1.ServingState
+	(*DesiredState)(nil),          // 45: gulmora.control.v1.DesiredState
+	(*Rollout)(nil),               // 46: gulmora.control.v1.Rollout
+	(*Change)(nil),                // 47: gulmora.control.v1.Change
+	(*Member)(nil),                // 48: gulmora.control.v1.Member
+	(*EpochRecord)(nil),           // 49: gulmora.control.v1.EpochRecord
 }
 var file_gulmora_control_v1_log_proto_depIdxs = []int32{
-	28, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
-	29, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
+	31, // 0: gulmora.control.v1.Entry.action:type_name -> gulmora.control.v1.Action
+	32, // 1: gulmora.control.v1.Entry.command:type_name -> gulmora.control.v1.Command
 	1,  // 2: gulmora.control.v1.Entry.renew_leases:type_name -> gulmora.control.v1.RenewLeases
 	3,  // 3: gulmora.control.v1.Entry.expire_lease:type_name -> gulmora.control.v1.ExpireLease
 	4,  // 4: gulmora.control.v1.Entry.commit:type_name -> gulmora.control.v1.Commit
@@ -2308,54 +2566,61 @@ var file_gulmora_control_v1_log_proto_depIdxs = []int32{
 	6,  // 6: gulmora.control.v1.Entry.cancel_early_activation:type_name -> gulmora.control.v1.CancelEarlyActivation
 	7,  // 7: gulmora.control.v1.Entry.activate:type_name -> gulmora.control.v1.Activate
 	14, // 8: gulmora.control.v1.Entry.preload:type_name -> gulmora.control.v1.Preload
-	15, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
+	16, // 9: gulmora.control.v1.Entry.finish_recovery:type_name -> gulmora.control.v1.FinishRecovery
 	8,  // 10: gulmora.control.v1.Entry.assign_workers:type_name -> gulmora.control.v1.AssignWorkers
 	9,  // 11: gulmora.control.v1.Entry.end_bake:type_name -> gulmora.control.v1.EndBake
 	13, // 12: gulmora.control.v1.Entry.complete_join:type_name -> gulmora.control.v1.CompleteJoin
-	16, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
+	17, // 13: gulmora.control.v1.Entry.raise_cluster_version:type_name -> gulmora.control.v1.RaiseClusterVersion
 	2,  // 14: gulmora.control.v1.Entry.set_ttl_limit:type_name -> gulmora.control.v1.SetTtlLimit
-	30, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
-	31, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
+	33, // 15: gulmora.control.v1.Entry.update_swaps:type_name -> gulmora.control.v1.UpdateSwaps
+	34, // 16: gulmora.control.v1.Entry.update_references:type_name -> gulmora.control.v1.UpdateReferences
 	11, // 17: gulmora.control.v1.Entry.require_canary:type_name -> gulmora.control.v1.RequireCanary
-	32, // 18: gulmora.control.v1.Entry.set_witnesses:type_name -> gulmora.control.v1.SetWitnesses
-	33, // 19: gulmora.control.v1.Entry.set_extension_limit:type_name -> gulmora.control.v1.SetExtensionLimit
-	34, // 20: gulmora.control.v1.Entry.record_seal:type_name -> gulmora.control.v1.RecordSeal
-	35, // 21: gulmora.control.v1.Entry.suspend_sites:type_name -> gulmora.control.v1.SuspendSites
-	36, // 22: gulmora.control.v1.Entry.block_holder:type_name -> gulmora.control.v1.BlockHolder
+	35, // 18: gulmora.control.v1.Entry.set_witnesses:type_name -> gulmora.control.v1.SetWitnesses
+	36, // 19: gulmora.control.v1.Entry.set_extension_limit:type_name -> gulmora.control.v1.SetExtensionLimit
+	37, // 20: gulmora.control.v1.Entry.record_seal:type_name -> gulmora.control.v1.RecordSeal
+	38, // 21: gulmora.control.v1.Entry.suspend_sites:type_name -> gulmora.control.v1.SuspendSites
+	39, // 22: gulmora.control.v1.Entry.block_holder:type_name -> gulmora.control.v1.BlockHolder
 	10, // 23: gulmora.control.v1.Entry.revoke_nodes:type_name -> gulmora.control.v1.RevokeNodes
 	12, // 24: gulmora.control.v1.Entry.set_withdrawn_sites:type_name -> gulmora.control.v1.SetWithdrawnSites
-	37, // 25: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
-	38, // 26: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
-	38, // 27: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
-	38, // 28: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
-	22, // 29: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
-	39, // 30: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
-	40, // 31: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
-	23, // 32: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
-	24, // 33: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
-	41, // 34: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
-	18, // 35: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
-	42, // 36: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
-	19, // 37: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
-	38, // 38: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
-	20, // 39: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
-	38, // 40: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
-	43, // 41: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
-	44, // 42: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
-	25, // 43: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
-	26, // 44: gulmora.control.v1.Snapshot.suspension_indexes:type_name -> gulmora.control.v1.Snapshot.SuspensionIndexesEntry
-	27, // 45: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
-	21, // 46: gulmora.control.v1.Snapshot.engine_baseline:type_name -> gulmora.control.v1.EngineBaseline
-	37, // 47: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
-	38, // 48: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
-	45, // 49: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
-	41, // 50: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
-	46, // 51: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	15, // 25: gulmora.control.v1.Entry.adopt_registry:type_name -> gulmora.control.v1.AdoptRegistry
+	40, // 26: gulmora.control.v1.RenewLeases.renewals:type_name -> gulmora.control.v1.Renewal
+	41, // 27: gulmora.control.v1.RenewLeases.ttl:type_name -> google.protobuf.Duration
+	41, // 28: gulmora.control.v1.RenewLeases.earlier_grant_lifetime:type_name -> google.protobuf.Duration
+	41, // 29: gulmora.control.v1.SetTtlLimit.ttl:type_name -> google.protobuf.Duration
+	25, // 30: gulmora.control.v1.AssignWorkers.changes:type_name -> gulmora.control.v1.AssignWorkers.ChangesEntry
+	42, // 31: gulmora.control.v1.EndBake.evidence:type_name -> gulmora.control.v1.BakeEvidence
+	43, // 32: gulmora.control.v1.AdoptRegistry.registry:type_name -> gulmora.control.v1.Registry
+	44, // 33: gulmora.control.v1.FinishRecovery.serving:type_name -> gulmora.control.v1.ServingState
+	26, // 34: gulmora.control.v1.FinishRecovery.assignments:type_name -> gulmora.control.v1.FinishRecovery.AssignmentsEntry
+	27, // 35: gulmora.control.v1.FinishRecovery.name_bindings:type_name -> gulmora.control.v1.FinishRecovery.NameBindingsEntry
+	45, // 36: gulmora.control.v1.Snapshot.desired_state:type_name -> gulmora.control.v1.DesiredState
+	21, // 37: gulmora.control.v1.Snapshot.holders:type_name -> gulmora.control.v1.Holder
+	46, // 38: gulmora.control.v1.Snapshot.rollouts:type_name -> gulmora.control.v1.Rollout
+	22, // 39: gulmora.control.v1.Snapshot.command_results:type_name -> gulmora.control.v1.CommandResult
+	41, // 40: gulmora.control.v1.Snapshot.fence_delay:type_name -> google.protobuf.Duration
+	23, // 41: gulmora.control.v1.Snapshot.recovery:type_name -> gulmora.control.v1.Recovery
+	41, // 42: gulmora.control.v1.Snapshot.grantable_ttl:type_name -> google.protobuf.Duration
+	47, // 43: gulmora.control.v1.Snapshot.changes:type_name -> gulmora.control.v1.Change
+	48, // 44: gulmora.control.v1.Snapshot.departed_workers:type_name -> gulmora.control.v1.Member
+	28, // 45: gulmora.control.v1.Snapshot.site_change_indexes:type_name -> gulmora.control.v1.Snapshot.SiteChangeIndexesEntry
+	29, // 46: gulmora.control.v1.Snapshot.suspension_indexes:type_name -> gulmora.control.v1.Snapshot.SuspensionIndexesEntry
+	30, // 47: gulmora.control.v1.Snapshot.name_bindings:type_name -> gulmora.control.v1.Snapshot.NameBindingsEntry
+	24, // 48: gulmora.control.v1.Snapshot.engine_baseline:type_name -> gulmora.control.v1.EngineBaseline
+	19, // 49: gulmora.control.v1.Snapshot.replay_log:type_name -> gulmora.control.v1.ReplayLog
+	20, // 50: gulmora.control.v1.ReplayLog.commands:type_name -> gulmora.control.v1.RetainedCommand
+	31, // 51: gulmora.control.v1.RetainedCommand.action:type_name -> gulmora.control.v1.Action
+	32, // 52: gulmora.control.v1.RetainedCommand.command:type_name -> gulmora.control.v1.Command
+	40, // 53: gulmora.control.v1.Holder.renewal:type_name -> gulmora.control.v1.Renewal
+	41, // 54: gulmora.control.v1.Holder.ttl:type_name -> google.protobuf.Duration
+	49, // 55: gulmora.control.v1.Recovery.epoch_record:type_name -> gulmora.control.v1.EpochRecord
+	45, // 56: gulmora.control.v1.Recovery.replaced_state:type_name -> gulmora.control.v1.DesiredState
+	43, // 57: gulmora.control.v1.Recovery.restored_registry:type_name -> gulmora.control.v1.Registry
+	43, // 58: gulmora.control.v1.Recovery.surviving_registry:type_name -> gulmora.control.v1.Registry
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_gulmora_control_v1_log_proto_init() }
@@ -2397,6 +2662,7 @@ func file_gulmora_control_v1_log_proto_init() {
 		(*Entry_BlockHolder)(nil),
 		(*Entry_RevokeNodes)(nil),
 		(*Entry_SetWithdrawnSites)(nil),
+		(*Entry_AdoptRegistry)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2404,7 +2670,7 @@ func file_gulmora_control_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gulmora_control_v1_log_proto_rawDesc), len(file_gulmora_control_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -854,30 +854,30 @@
   faults: [quorum loss with a stale survivor, quorum loss]
   edits:
     - file: control/leader/coordinator.go
-      old: "c.leader.collectWorkerRecord(string(node), record)"
+      old: "c.leader.records.AddWatch(string(node), record)"
       new: ""
-    - file: control/leader/recovery.go
-      old: "return l.state.GetRecovery().GetHasRemovedRouter() || slices"
+    - file: control/recovery/sources.go
+      old: "return c.getState().GetRecovery().GetHasRemovedRouter() || slices"
       new: "return false && slices"
 - name: stopped-workers-not-awaited
   rule: If a router is lost or has restarted, recovery waits for every worker.
   faults: [quorum loss with a stale survivor, quorum loss]
   edits:
-    - file: control/leader/recovery.go
-      old: "l.listUnreportedMembers(core.RoleWorker)"
+    - file: control/recovery/sources.go
+      old: "c.listUnreportedMembers(core.RoleWorker)"
       new: "[]string(nil)"
 - name: stopped-controls-not-awaited
   rule: If no router or worker of a site has kept running, recovery waits for every control node.
   unit_test: {package: control/leader, name: TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows}
   edits:
-    - file: control/leader/recovery.go
-      old: "return l.listUnreportedMembers(core.RoleControl)"
+    - file: control/recovery/sources.go
+      old: "return c.listUnreportedMembers(core.RoleControl)"
       new: "return nil"
 - name: restarted-router-trusted
   rule: Only a router that has held a lease since it started knows every epoch that it served.
   unit_test: {package: control/leader, name: TestRecoveryWaitsForWorkersAfterRoutersLoseTheirDisks}
   edits:
-    - file: control/leader/recovery.go
+    - file: control/recovery/collector.go
       old: "request.GetHasHeldLease()"
       new: "true"
 - name: recorded-ttl-ignored
