@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/checker"
+	"github.com/gulmora/gulmora/internal/lab/hosts"
 	"github.com/gulmora/gulmora/internal/lab/report"
 )
 
@@ -25,6 +26,7 @@ type checkOptions struct {
 	input              report.Input
 	weights            map[string]string
 	runPath            string
+	planDirectory      string
 	workerLogDirectory string
 	summaryPath        string
 	outputDirectory    string
@@ -37,7 +39,8 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check histories against the promises, and report their figures",
 		Long: `Recompute every token from the original weights, and check labels, epoch order
 and stream endings. Exits 1 on a broken promise or a missed expectation.
-An argument that ends in .summary is a file written by --summary.`,
+An argument that ends in .summary is a file written by --summary.
+With --plan, each argument is a directory with results of 'lab hosts play'.`,
 		Example: `  gulmora lab check history.jsonl --weights v1=weights/v1 --weights v2=weights/v2
 
   # On each generator's machine, and then on any one machine:
@@ -51,10 +54,14 @@ An argument that ends in .summary is a file written by --summary.`,
 	flags.BoolVar(&options.input.SkipTokenCheck, "skip-token-check", false, "do not recompute tokens, for an engine other than the fake one")
 	flags.DurationVar(&options.input.Facts.ClockUncertainty, "clock-uncertainty", 0, "largest offset between two machines' clocks; order within a history is always exact")
 	flags.StringVar(&options.runPath, "run", "", "YAML `file` with the run's rollouts, commits, faults and windows")
+	flags.StringVar(&options.planDirectory, "plan", "", "`directory` from 'lab hosts plan', which replaces --weights, --run and --worker-logs")
 	flags.StringVar(&options.workerLogDirectory, "worker-logs", "", "`directory` with NAME.log for each worker in the cluster file, to check the run file's commits")
 	flags.StringVar(&options.summaryPath, "summary", "", "write a small mergeable summary to this `file`, which ends in .summary")
 	flags.StringVarP(&options.outputDirectory, "output", "o", "", "write report.txt, report.json and report.html to this `directory`")
 	command.MarkFlagsMutuallyExclusive("weights", "skip-token-check")
+	for _, name := range []string{"weights", "skip-token-check", "run", "worker-logs"} {
+		command.MarkFlagsMutuallyExclusive("plan", name)
+	}
 	cliutil.AddClusterFlag(command)
 	cliutil.AddJSONFlag(command)
 	return command
@@ -85,6 +92,9 @@ func (o *checkOptions) runCheck(command *cobra.Command, paths []string) error {
 }
 
 func (o *checkOptions) loadInput(command *cobra.Command, paths []string) error {
+	if o.planDirectory != "" {
+		return o.loadHostResults(paths)
+	}
 	for _, path := range paths {
 		if filepath.Ext(path) == summaryExtension {
 			o.input.SummaryPaths = append(o.input.SummaryPaths, path)
@@ -104,6 +114,20 @@ func (o *checkOptions) loadInput(command *cobra.Command, paths []string) error {
 		return err
 	}
 	return o.loadWeights()
+}
+
+func (o *checkOptions) loadHostResults(directories []string) error {
+	if err := o.validateFlags(); err != nil {
+		return err
+	}
+	plan, err := hosts.LoadPlan(o.planDirectory)
+	if err != nil {
+		return err
+	}
+	clockUncertainty := o.input.Facts.ClockUncertainty
+	o.input, err = plan.MergeResults(directories)
+	o.input.Facts.ClockUncertainty = clockUncertainty
+	return err
 }
 
 func (o *checkOptions) validateFlags() error {

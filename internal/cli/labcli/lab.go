@@ -14,7 +14,7 @@ import (
 func NewLabCommand() *cobra.Command {
 	return cliutil.NewGroup("lab", "Run a local cluster, inject faults, generate load and check histories",
 		newUpCommand(), newFaultCommand(), newRunCommand(), newLoadCommand(), newCheckCommand(), newDigestCommand(),
-		newBenchCommand(), newPeerCommand(), newNodeCommand(), newProxyCommand())
+		newHostsCommand(), newBenchCommand(), newPeerCommand(), newNodeCommand(), newProxyCommand())
 }
 
 func newNodeCommand() *cobra.Command {
