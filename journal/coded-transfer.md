@@ -4,7 +4,7 @@
 
 Rollouts ran at 1.04 times size / bandwidth, and a fine-tune changes every block, so only fewer bytes could be faster.
 [The codec](tensor-codec.md) shrinks a block. This entry is about where to run it, and how nodes agree on a base.
-All weights below are synthetic, and [the performance page](../docs/performance.md#coded-releases) has the methods.
+All weights below are synthetic, and [the measurements](measurements.md#coded-releases) has the methods.
 
 ## Decisions
 

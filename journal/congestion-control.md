@@ -5,7 +5,7 @@
 With CUBIC and 0.1% loss, commit 23dfd9f had staged 10-22% of a version after 1.5 times the floor. It never selected a
 congestion control, and added connections only once one was fast. At 10 Gb/s it needed 8.5-10 s to reach the link's rate.
 
-Figures are seconds for 1.5 GB on the VMs of [performance.md](../docs/performance.md), with a floor of 60 s and 0.1% loss.
+Figures are seconds for 1.5 GB on the VMs of [measurements.md](measurements.md#real-tcp-with-packet-loss), with a floor of 60 s and 0.1% loss.
 
 ## With BBR permitted
 

@@ -1,7 +1,7 @@
 # From one machine to 720 workers
 
 The lab emulates links on TCP streams, with no packet loss and no congestion control. Separate VMs were the first
-contact with real TCP. docs/performance.md has the full-size figures; this is how they came about.
+contact with real TCP. [measurements.md](measurements.md) has the full-size figures; this is how they came about.
 
 ## The first attempt, at c67d2df
 

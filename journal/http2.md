@@ -23,7 +23,7 @@ the handoffs, so it stays above nginx. `dgrr/http2` was read and not measured: i
 connection, and it needs fasthttp handlers, which would be a second copy of request handling.
 
 The own loop, `internal/router/http2server`, has about 1,100 lines. It calls the same `http.Handler` as HTTP/1.1.
-docs/performance.md compares it with nginx. Commits b8cea79 and 9f2ab68, alternately on a VM that ran nothing else,
+[measurements.md](measurements.md#http2) compares it with nginx. Commits b8cea79 and 9f2ab68, alternately on a VM that ran nothing else,
 differ by this change and by work on the flush path (stream-writing.md):
 
 | | Before | After |

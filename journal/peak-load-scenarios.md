@@ -23,7 +23,7 @@ Prefill is constant in these scenarios. With a prefill rate, the slowest first t
 
 ## What the scenarios found
 
-The "before" figures are single runs on a busy host. docs/performance.md has the final ones.
+The "before" figures are single runs on a busy host. [measurements.md](measurements.md) has the final ones.
 
 | Before | Cause | Change |
 | --- | --- | --- |

@@ -37,7 +37,7 @@ One run before and one after each. The first five were measured together, so the
 ## Results
 
 Seconds at 8 GB, and in parentheses at 140 GB, as the median of three runs. The host withheld its processors for 20, 49 and 265 s in these runs, and for under 6 s in the earlier ones.
-Old and new did not alternate. [Performance](../docs/performance.md) has the ranges and the other cases.
+Old and new did not alternate. [The measurements](measurements-2.md#from-the-checkpoint-to-a-swap) have the ranges and the other cases.
 
 | Case | Until the first block | Transfer | Origin is durable | Total | CPU-s/GB: operator, origin with its write-back, worker |
 | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Witness leases
 
-This protocol was modelled in Spin, then run in the simulation, and is now the product's. [docs/leases.md](../docs/leases.md) describes its use. The rules below name their
+This protocol was modelled in Spin, then run in the simulation, and is now the product's. [docs/promises.md](../docs/promises.md#leases-and-witnesses) describes its use. The rules below name their
 Spin variants, and [What was built](#what-was-built) has the decisions and measurements that followed. One part is only modelled: the recovery by a quorum, with its snapshot.
 
 ## Problem

@@ -2,7 +2,7 @@
 
 One file for each bug: who found it, how it showed, its cause, its fix, its cost and its tests. A bug with parts in several areas has a file for each.
 Names such as `storage/push_livelock_after_remove` are the testers' reproduction scripts, which run real nodes and are not part of this repository.
-A bug that is not fixed has a test that is [expected to fail](../../docs/testing.md#open-bugs), and a line in the [known issues](../../README.md#known-issues).
+A bug that is not fixed has a test that is [expected to fail](../../docs/testing.md#open-bugs), and a line in the [known issues](../../docs/known-issues.md).
 
 ## Upgrades
 

@@ -1,4 +1,4 @@
-// Package structure_test enforces the rules for which package may import which.
+// Package structure_test enforces the rules for imports, and checks the links and the configuration files of the manual.
 package structure_test
 
 import (
