@@ -1,4 +1,4 @@
-# A fleet description for `gulmora init`. docs/configuration.md lists every key.
+# A fleet description for `gulmora init`. docs/configuration/fleet.yaml lists every key.
 
 # Each node keeps its data in data_root/NAME. A worker needs room for three versions.
 data_root: /var/lib/gulmora

@@ -2,6 +2,8 @@
 
 Each file records one design decision or investigation: the problem, the options with their measurements, and what failed.
 An entry describes the code at the time of its writing. [The manual](../README.md#documentation) describes the current product.
+Entries name released binaries by commit: 764dad2 is v0.1.0, 23dfd9f v0.2.0, d2754fa v0.3.0, 141606f v0.4.0 and 4536d6f7 v0.5.0.
+The pages that they cite are those of that time.
 
 [bugs/](bugs/README.md) has one file for each bug.
 
@@ -104,6 +106,7 @@ An entry describes the code at the time of its writing. [The manual](../README.m
 
 - [full-size](full-size.md): The runs on separate machines, up to 720 workers. [full-size/](full-size/) has their input files.
 - [measurements](measurements.md): Earlier figures, and details that the performance page omits.
+- [measurements-2](measurements-2.md): Figures from v0.3.0 to the development of v0.6.0, with their commits.
 - [baseline](baseline.md): The baseline commit, and comparisons with it.
 - [peer-comparison](peer-comparison.md): Transfer times compared with aria2.
 - [promise-audit](promise-audit.md): Audits of the promises with a separate client and checker.

@@ -9,7 +9,7 @@ The IDs are those of that review. A row says so if its scenario was not run agai
 | Fixed | A change of the code, a test or a page removed it. |
 | No promise broken | The brief, the engineering rules and the manual permit it, for the given reason. |
 | No fix possible | The row or its bug has the argument. |
-| Open | It has a test that is expected to fail, and a line in the [known issues](../README.md#known-issues). |
+| Open | It has a test that is expected to fail, and a line in the [known issues](../docs/known-issues.md). |
 
 ## Lost data
 

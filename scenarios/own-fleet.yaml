@@ -1,4 +1,4 @@
-# A starting point for a drill on your own fleet. docs/scenarios.md describes every key.
+# A starting point for a drill on your own fleet. docs/configuration/scenario.yaml describes every key.
 format_version: 1
 topology:
   sites:

@@ -40,6 +40,18 @@ model in DIR and without a fleet. It starts the engine up to three times, so sto
 this machine's worker first. It needs room for a copy of DIR in the worker's
 data_dir or, if that does not exist, in TMPDIR.
 
+A step is omitted if one that it needs has not passed. These must hold:
+
+  stage         The files have no certain defect.
+  start         The engine passes its probes and the release's checks.
+  *_usage       Streamed, unstreamed and canceled requests count their tokens exactly.
+  *_resumption  An interrupted greedy stream continues with the same text and counts.
+  swap          A swap of the model onto itself keeps the fingerprint.
+  sleep, wake   A sleep frees the device for a second engine, and a wake keeps the
+                fingerprint.
+  reference_*, swap_from_random_weights
+                Both equal the fresh start. This finds what a swap leaves stale.
+
 The exit status is 1 if a step fails. A feature that the engine lacks is no failure.`,
 		Example: "  gulmora engine check /models/v1 --config /etc/gulmora/worker/config.yaml",
 		Args:    cobra.ExactArgs(1),

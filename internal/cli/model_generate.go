@@ -19,7 +19,16 @@ func newModelGenerateCommand() *cobra.Command {
 		Short: "Write synthetic weights into an empty directory",
 		Long: `Write synthetic weights into an empty directory. They are incompressible bytes by
 default. With --safetensors, --scale, --drift, --checkpoint or --reshard they are
-BF16 tensors that compress as trained weights do.`,
+BF16 tensors that compress as trained weights do. Each N below is an independent
+standard normal value:
+
+  --safetensors  bf16(scale * N * exp(0.35 * N))
+  --drift        bf16(base + drift * N); 1e-3 resembles a fine-tune
+  --checkpoint   adds the drift to a random value that rounds to base; 1.6e-5
+                 resembles continued training
+
+The files depend only on the flags. --size excludes the tensors' headers, and a
+derived model has only the safetensors files of --from.`,
 		Example: `  gulmora model generate /tmp/v1 --size 2GB --seed 1
   gulmora model generate /tmp/v2 --from /tmp/v1 --changed 0.1 --seed 2
   gulmora model generate /tmp/base --size 2GB --safetensors

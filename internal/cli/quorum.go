@@ -48,8 +48,16 @@ func withQuorumClient(run func(*cobra.Command, consensus.Client, []string) error
 
 func newQuorumStatusCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "status",
-		Short:   "Show each control node's phase and log, with or without a leader",
+		Use:   "status",
+		Short: "Show each control node's phase and log, with or without a leader",
+		Long: `Show each control node's phase and log, with or without a leader.
+
+  polling      It has a log, and asks the other nodes what its disk may have lost.
+  joining      It has no valid Raft ID, and waits for the leader to add it.
+  learning     It receives the log, but does not vote yet.
+  voting       It is a full member.
+  overriding   It has accepted an override, and waits for the other nodes.
+  unreachable  It did not answer, or has been blocked for four election timeouts.`,
 		Example: "  gulmora quorum status --json",
 		Args:    cobra.NoArgs,
 		RunE: withQuorumClient(func(command *cobra.Command, client consensus.Client, _ []string) error {

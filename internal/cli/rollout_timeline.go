@@ -20,8 +20,20 @@ func newRolloutTimelineCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "timeline [ID|VERSION]",
 		Short: "Show where the time of a rollout went",
-		Long: "Show when half, 90% and all of the workers had finished each phase of a rollout, and why the last were last, " +
-			"with its stalls, failed loads and queue. A version stands for its latest rollout, and the default is the latest of all. The command connects to every node.",
+		Long: `Show when half, 90% and all of the workers had finished each phase of a rollout,
+and why the last were last, with its stalls, failed loads and queue. A version
+stands for its latest rollout, and the default is the latest of all.
+
+  transfer      The worker receives and verifies the files.
+  turn          It waits for the plan to select it.
+  drain         It waits for the streams of its old version.
+  load          It swaps, starts or wakes an engine, and probes it.
+  confirmation  It waits for an independent load.
+  asleep        It has a prepared engine, and waits for the cutover.
+
+The command connects to every node, corrects for their clocks, and lists those that
+do not answer within 5 s. A node keeps its last 1,000 events in events.json, and a
+crash loses up to 5 s of them.`,
 		Example: "  gulmora rollout timeline\n  gulmora rollout timeline v2 --json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: withControlClient(func(command *cobra.Command, client *client.Client, arguments []string) error {

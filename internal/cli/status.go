@@ -32,7 +32,18 @@ func newStatusCommand() *cobra.Command {
 
 Rates and latencies cover about the last 10 s. The exit status is 0 whenever the
 leader answers, and 1 after the diagnosis of a missing leader. That asks the routers
-which sites serve, and when their extended leases end.`,
+which sites serve, and when their extended leases end.
+
+  WORKERS   Reachable and registered workers
+  STAGED    The share of the newest version's bytes that the site's workers have
+  VERIFIED  The share of the registered slots that counts toward the 70% gate
+  SERVING   The share that is undrained, and has a responsive engine for clients
+  STREAMS   Open streams without low priority, and registered slots
+  LOAD      The share that those streams occupy, in streams or in tokens
+  ROUTERS   Routers that report, of those that should
+
+A request counts at the site where it entered, and a canceled one is no error.
+Latencies are those of streamed requests.`,
 		Example: "  gulmora status\n  gulmora status --json",
 		Args:    cobra.NoArgs,
 		RunE: withOverviewReader(func(command *cobra.Command, reader *overview.Reader) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
 	"github.com/gulmora/gulmora/internal/lab/topology"
+	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/launch"
 	"github.com/gulmora/gulmora/internal/origin"
@@ -78,6 +79,7 @@ func TestConfigurationFilesHaveEveryKeyAndDefault(t *testing.T) {
 func TestExampleConfigurationFilesAreValid(t *testing.T) {
 	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "fleet.yaml", core.Member{}), &provision.Description{}))
 	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "run.yaml"), &report.Input{}))
+	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "release.yaml", release.Release{}), &release.Release{}))
 	nodeConfig := launch.DefaultConfig()
 	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "node.yaml", node.Config{}.TLS, node.Config{}.Network), &nodeConfig))
 

@@ -22,7 +22,7 @@ worker:
   replicas: 0
   # A Secret whose key `token` is from `gulmora node token`. The default is RELEASE-worker-token.
   tokenSecret: ""
-  # The `worker` section of docs/configuration/worker.md. `engine.type` is required.
+  # The `worker` section of docs/configuration/worker.yaml. `engine.type` is required.
   settings: {}
   port: 7400
   adminPort: 7401
@@ -48,7 +48,7 @@ router:
   tokenSecret: ""
   # A Secret of type kubernetes.io/tls with the certificate that clients see. Required unless settings.allow_plaintext is true.
   tlsSecret: ""
-  # The `router` section of docs/configuration/router.md.
+  # The `router` section of docs/configuration/router.yaml.
   settings:
     # A Service cannot move a connection, and a client may reuse one once its stream has ended. So a
     # stopping router serves until the streams that were open at SIGTERM have ended. Keep this above their length.

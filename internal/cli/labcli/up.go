@@ -35,7 +35,10 @@ func newUpCommand() *cobra.Command {
 emulated wide-area links between the sites. It listens on loopback only.
 
 DIR/cluster.json exists while the cluster accepts commands. Ctrl-C stops every
-process, and a second start in DIR resumes from the nodes' disks.`,
+process, and a second start in DIR resumes from the nodes' disks.
+
+DIR also has logs/NODE.log, the fleet directory in fleet/, and the original files of
+each synthetic version in weights/. The lab does not run a node that "node add" registers.`,
 		Example: `  gulmora lab up --dir /tmp/lab
   gulmora lab up --dir /tmp/lab12 --sites 12 --workers 5 --site-mbit 100
   gulmora lab up --dir /tmp/custom --config topology.yaml`,

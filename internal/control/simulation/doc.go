@@ -3,7 +3,7 @@
 // routers' lease Holder. It models the network, disks, clocks, workers and the
 // operator, injects faults, and checks the invariants of [Invariant].
 //
-// A run is a pure function of its seed. docs/simulation.md describes its use.
+// A run is a pure function of its seed. docs/testing.md has the commands.
 //
 // # One run
 //

@@ -15,7 +15,7 @@ import (
 // Kind names a type of fault.
 type Kind string
 
-// The kinds of fault. docs/scenarios.md describes each one.
+// The kinds of fault. docs/configuration/scenario.yaml describes each one.
 const (
 	Crash            Kind = "crash"
 	SilentCrash      Kind = "silent_crash"

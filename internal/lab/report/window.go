@@ -14,7 +14,7 @@ import (
 )
 
 // Limits is what a scenario requires of one window. A nil limit does not apply.
-// Counts defines the counters, and docs/load-and-check.md each key.
+// Counts defines the counters, and docs/configuration/scenario.yaml each key.
 type Limits struct {
 	// Sites defaults to all sites. ExcludedSites are removed from it.
 	Sites         []core.SiteName `yaml:"sites"`

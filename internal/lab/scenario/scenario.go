@@ -1,5 +1,5 @@
 // Package scenario reads and validates the files that `lab run` executes.
-// docs/scenarios.md is the reference for their format.
+// docs/configuration/scenario.yaml is the reference for their format.
 package scenario
 
 import (

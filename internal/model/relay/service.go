@@ -1,5 +1,3 @@
-// Package relay transfers model versions between nodes. It connects the
-// scheduler, which makes every decision, to sockets, the store and the clock.
 package relay
 
 import (

@@ -55,6 +55,10 @@
 // from another version count as held. In a site of eight or more workers, the backup then
 // keeps the role for that version. An owner that is stalled and reaches no site with an origin yields too.
 //
+// A backup takes over when the connection closes, about 1.3 s after an owner freezes, or 4 to 8 s after a
+// contact does. An owner that forwards at a third of the rate at which it fetches yields after about 4 s.
+// If all origins are lost, the sites exchange what they have, and then report the missing chunks.
+//
 // # Parts
 //
 // A Scheduler has one peerSet (connections and failure detection), one announcer
