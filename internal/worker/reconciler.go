@@ -133,8 +133,18 @@ func (r *reconciler) buildGoal(view engineView) lifecycle.Goal {
 		if _, isStaged := goal.Versions[engine.Version]; !isStaged && r.stager.isComplete(engine.Version) {
 			goal.Retired = append(goal.Retired, engine.Version)
 		}
+		if r.hasRoomForStandby(view, engine) {
+			goal.StandbyVersions = append(goal.StandbyVersions, engine.Version)
+		}
 	}
 	return goal
+}
+
+// hasRoomForStandby leaves host memory for the files that the reference loads next. An engine also keeps its own files on the disk.
+func (r *reconciler) hasRoomForStandby(view engineView, engine lifecycle.Engine) bool {
+	mayKeepFiles := slices.Contains(view.plan.named, engine.Version) ||
+		!r.stager.needsSpace(view.plan) && !controlapi.IsVersionRemoved(view.desired.GetRegistry(), engine.Version)
+	return view.plan.singleResident && mayKeepFiles && engine.SizeBytes+controlapi.GetNewestVersion(view.desired).GetSizeBytes() <= int64(view.hostMemoryLimit)
 }
 
 // retainTargetAttempt returns the failed attempt to load target, if it has ended and no other has begun.

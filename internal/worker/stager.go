@@ -127,9 +127,7 @@ func (s *stager) removeOldVersions(order *stagingOrder) error {
 	for _, version := range s.versions.List() {
 		candidates = append(candidates, version.Manifest().Digest())
 	}
-	needsSpace := slices.ContainsFunc(order.plan.named, func(digest core.Digest) bool {
-		return errors.Is(s.transfers.GetProgress(digest).Err, store.ErrNoSpace)
-	})
+	needsSpace := s.needsSpace(order.plan)
 	retainedLimit := s.retainedCount
 	if s.canDeferDeletion(order) {
 		retainedLimit++
@@ -154,6 +152,11 @@ func (s *stager) removeOldVersions(order *stagingOrder) error {
 	}
 	s.retained = retained
 	return nil
+}
+
+// needsSpace reports whether the transfer of a named version has found the disk full.
+func (s *stager) needsSpace(current plan) bool {
+	return slices.ContainsFunc(current.named, func(digest core.Digest) bool { return errors.Is(s.transfers.GetProgress(digest).Err, store.ErrNoSpace) })
 }
 
 // canDeferDeletion reports whether the target is incomplete and fits beside the version

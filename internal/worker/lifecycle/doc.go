@@ -42,6 +42,9 @@
 //   - The previous version sleeps until the next rollout needs its memory: at the staging if host_memory_limit is below
 //     three versions, and otherwise at a start or the commit.
 //
+// A worker that becomes a reference keeps its engine asleep as the standby, also after its version is retired. When the role
+// ends, the standby wakes, and swaps if the fleet has moved on. It stops once it can do neither, or its memory or disk space is needed.
+//
 // A worker runs a committed version's checks at every load if it has given a wrong answer to one, or if its site had no
 // trial. In such a site, a worker that has loaded neither version also runs the previous version's checks.
 package lifecycle

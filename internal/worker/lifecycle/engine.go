@@ -53,6 +53,8 @@ type Engine struct {
 	CanSleep bool
 	// HasHostCopy means that the engine has begun a sleep. It keeps SizeBytes of host memory after a wake too.
 	HasHostCopy bool
+	// isStandby means that the engine sleeps beside a reference, and serves again after the role, by a wake and perhaps a swap.
+	isStandby bool
 	// hasFreedDevice lasts from the end of a sleep until the beginning of a wake, or the exit.
 	hasFreedDevice bool
 	// isValidated means that the latest start or swap has passed its checks, and that no stall ended its service. wasOffered means that it has served.

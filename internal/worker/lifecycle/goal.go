@@ -27,6 +27,8 @@ type Goal struct {
 	Planned []core.Digest
 	// Retainable has the keys of Versions whose engines may be asleep, most urgent first. Their weights fit in host memory together.
 	Retainable []core.Digest
+	// StandbyVersions has the versions of engines for which memory and disk have room beside a reference. Versions may lack them.
+	StandbyVersions []core.Digest
 	// Retired has the versions of engines whose files are still complete, although Versions lacks them.
 	Retired []core.Digest
 }

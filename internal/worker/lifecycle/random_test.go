@@ -19,6 +19,8 @@ const (
 	workerName   = "worker"
 	versionCount = 4
 	memoryLimit  = 30
+	// wakeForSwap counts the wakes of a standby whose own version is not planned.
+	wakeForSwap Action = "wake for a swap"
 )
 
 var errInjected = errors.New("injected fault")
@@ -32,6 +34,8 @@ type process struct {
 	isValidated, isWrong, isStopping, hasCrashed, isUp bool
 	// isAsleep lasts from the end of a sleep until the beginning of a wake. hasServed refers to the latest start or swap.
 	isAsleep, hasServed bool
+	// isStandby means that the worker had the reference role at the latest sleep.
+	isStandby bool
 }
 
 // simulation performs a Machine's effects, and fails its test at the first that is illegal.
@@ -106,6 +110,9 @@ func (s *simulation) changeGoal() {
 		if _, isStaged := s.goal.Versions[engine.Version]; !isStaged && s.draw(0.8) {
 			s.goal.Retired = append(s.goal.Retired, engine.Version)
 		}
+		if s.draw(0.9) {
+			s.goal.StandbyVersions = append(s.goal.StandbyVersions, engine.Version)
+		}
 	}
 	s.changeTable()
 }
@@ -153,7 +160,8 @@ func (s *simulation) reconcile() {
 		}
 		isRejected := subject.isWrong && s.findRecord(subject).GetIsAgreed() && len(s.findRecord(subject).GetAccepted()) > 0
 		if subject.isAsleep && !subject.isStopping {
-			require.Contains(s, s.goal.Retainable, subject.version, "a sleeper exceeds host memory")
+			isStandby := subject.isStandby && slices.Contains(s.goal.StandbyVersions, subject.version)
+			require.True(s, isStandby || slices.Contains(s.goal.Retainable, subject.version), "a sleeper exceeds host memory")
 			require.False(s, isRejected, "a rejected engine counts as prepared")
 		}
 		if subject.isOffered {
@@ -176,7 +184,7 @@ func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
 		for _, other := range s.processes {
 			if other.isAsleep {
 				sleeperCount++
-				require.NotEqual(s, effect.Version, other.version, "a start in place of a wake")
+				require.False(s, effect.Action == ActionStart && effect.Version == other.version, "a start in place of a wake")
 			}
 		}
 		require.LessOrEqual(s, sleeperCount, 1)
@@ -191,7 +199,15 @@ func (s *simulation) performEffect(effect Effect) (hasWithdrawn bool) {
 	switch effect.Action {
 	case ActionSleep, ActionWake:
 		require.True(s, subject.isValidated && subject.isUp && !subject.isReference && !subject.isOffered && subject.operation == "")
-		require.Equal(s, effect.Action == ActionWake, s.goal.isPlanned(subject.version))
+		if effect.Action == ActionSleep {
+			subject.isStandby = controlapi.IsReference(s.goal.Desired, workerName)
+		}
+		if effect.Action == ActionWake && subject.isStandby && !s.goal.isPlanned(subject.version) {
+			s.actionCounts[wakeForSwap]++
+			require.True(s, slices.ContainsFunc(s.goal.Planned, func(digest core.Digest) bool { return getProfile(digest) == subject.profile }), "a useless wake")
+		} else {
+			require.Equal(s, effect.Action == ActionWake, s.goal.isPlanned(subject.version))
+		}
 		require.False(s, effect.Action == ActionSleep && s.hasSleepFailed, "a sleep after a failed one")
 		subject.operation, subject.isAsleep = effect.Action, false
 	case ActionStop:
@@ -286,9 +302,12 @@ func (s *simulation) requireConvergence() {
 		}
 	}
 	require.ElementsMatch(s, s.goal.Planned, serving)
-	require.LessOrEqual(s, len(s.processes), len(serving)+1)
-	if controlapi.IsReference(s.goal.Desired, workerName) {
-		require.Len(s, s.processes, 1)
+	awakeCount := len(slices.DeleteFunc(s.machine.ListEngines(), Engine.IsSleeper))
+	require.LessOrEqual(s, len(s.processes), awakeCount+1)
+	if !controlapi.IsReference(s.goal.Desired, workerName) {
+		require.Len(s, serving, awakeCount)
+	} else {
+		require.Equal(s, 1, awakeCount)
 		profile := getProfile(controlapi.GetDigest(s.goal.Desired.GetCurrent()))
 		for digest := range s.goal.Versions {
 			require.True(s, getProfile(digest) != profile || s.machine.log.hasReferenceLoad(newScope(profile), digest))
@@ -310,4 +329,5 @@ func TestRandomHistoriesKeepTheInvariantsAndConverge(t *testing.T) {
 	for _, action := range []Action{ActionStart, ActionSwap, ActionSleep, ActionWake, ActionStartReference, ActionLoadReference, ActionOffer, ActionWithdraw, ActionStop} {
 		require.Greater(t, actionCounts[action], 100, action)
 	}
+	require.Greater(t, actionCounts[wakeForSwap], 10)
 }

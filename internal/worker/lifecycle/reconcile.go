@@ -36,6 +36,7 @@ func (m *Machine) Reconcile(now time.Time, goal Goal) []Effect {
 		}
 	}
 	sources := m.retireUnneededEngines(now, goal)
+	m.directStandby(goal, sources)
 	m.stopUnneededSleepers(now, goal)
 	m.loadPlannedVersions(now, goal, sources)
 	m.directReference(now, goal)
@@ -101,7 +102,7 @@ func (m *Machine) retireUnneededEngines(now time.Time, goal Goal) (sources map[c
 	}
 	sources = map[core.Digest]*Engine{}
 	for _, digest := range goal.Planned {
-		if m.FindBoundEngine(digest).IsBound() || m.findSleeper(digest) != nil || m.attempts[digest].RestartCause != nil {
+		if !m.needsEngine(digest) {
 			continue
 		}
 		if index := slices.IndexFunc(unneeded, func(engine *Engine) bool { return goal.maySwapLater(engine, digest) }); index >= 0 {
@@ -115,20 +116,29 @@ func (m *Machine) retireUnneededEngines(now time.Time, goal Goal) (sources map[c
 	return sources
 }
 
+// needsEngine reports whether the planned version with digest has no engine, and may take one for a swap.
+func (m *Machine) needsEngine(digest core.Digest) bool {
+	return !m.FindBoundEngine(digest).IsBound() && m.findSleeper(digest) == nil && m.attempts[digest].RestartCause == nil
+}
+
 // loadPlannedVersions begins wakes, swaps and starts in the order of urgency. A version that waits for memory keeps the later ones from taking it.
 func (m *Machine) loadPlannedVersions(now time.Time, goal Goal, sources map[core.Digest]*Engine) {
 	for _, digest := range goal.Planned {
 		version, attempt, source, sleeper := goal.Versions[digest], m.attempts[digest], sources[digest], m.findSleeper(digest)
+		sizeBytes := version.SizeBytes
+		if source != nil && source.isStandby {
+			sleeper, sizeBytes = source, source.SizeBytes
+		}
 		switch {
 		case m.FindBoundEngine(digest).IsBound(), !m.hasPassed(now, attempt.retryAt), attempt.IsWrongAnswer && version.NeedsChecks:
 		case source != nil && (source.State == StateStarting || !version.IsPrepared):
 		case sleeper != nil && sleeper.State == StateFallingAsleep:
 			return
-		case !m.hasRoom(version.SizeBytes, source):
+		case !m.hasRoom(sizeBytes, source):
 			m.stopBlockingSources(now, sources, digest)
 			return
 		case sleeper != nil:
-			sleeper.hasFreedDevice = false
+			sleeper.hasFreedDevice, sleeper.isStandby = false, false
 			m.beginAction(now, sleeper, StateWaking, ActionWake)
 		case source != nil:
 			source.Version, source.SizeBytes, source.Load = digest, version.SizeBytes, nil

@@ -19,7 +19,8 @@ func (m *Machine) directReference(now time.Time, goal Goal) {
 	template := goal.Versions[current]
 	switch engine := m.findEngine((*Engine).IsReference); {
 	case engine == nil:
-		if hasRole && len(m.engines) == 0 && !template.Profile.IsZero() && m.hasPassed(now, m.referenceAttempt.retryAt) {
+		isDeviceFree := m.findEngine(func(other *Engine) bool { return other.State != StateAsleep }) == nil
+		if hasRole && isDeviceFree && !template.Profile.IsZero() && m.hasPassed(now, m.referenceAttempt.retryAt) {
 			engine = m.addEngine(current, template.SizeBytes)
 			engine.profiles = template.listProfiles()
 			m.beginAction(now, engine, StateStartingReference, ActionStartReference)
@@ -35,6 +36,34 @@ func (m *Machine) directReference(now time.Time, goal Goal) {
 			}
 		}
 	}
+}
+
+func (m *Machine) findStandby() *Engine {
+	return m.findEngine(func(engine *Engine) bool { return engine.isStandby && engine.IsSleeper() })
+}
+
+// directStandby makes the standby the source of a planned version that lacks an engine. If it has no use, it becomes an ordinary sleeper.
+func (m *Machine) directStandby(goal Goal, sources map[core.Digest]*Engine) {
+	standby := m.findStandby()
+	if standby == nil {
+		return
+	}
+	if standby.isStandby = m.mayBeStandby(goal, standby); !standby.isStandby || goal.isPlanned(standby.Version) || controlapi.IsReference(goal.Desired, m.config.Worker) {
+		return
+	}
+	index := slices.IndexFunc(goal.Planned, func(digest core.Digest) bool {
+		return m.needsEngine(digest) && sources[digest] == nil && goal.maySwapLater(standby, digest)
+	})
+	if standby.isStandby = index >= 0; standby.isStandby {
+		sources[goal.Planned[index]] = standby
+	}
+}
+
+// mayBeStandby reports whether engine could serve a version of goal after a wake, or the current one after a swap too.
+func (m *Machine) mayBeStandby(goal Goal, engine *Engine) bool {
+	_, isStaged := goal.Versions[engine.Version]
+	return m.canServeAfterWake(goal, engine) && slices.Contains(goal.StandbyVersions, engine.Version) &&
+		(isStaged || goal.maySwapLater(engine, controlapi.GetDigest(goal.Desired.GetCurrent())))
 }
 
 // mayLoadReference reports whether the version with digest has the profile of reference, or one that it may have after its start.

@@ -23,23 +23,28 @@ func (m *Machine) findSleeper(digest core.Digest) *Engine {
 	return m.findEngine(func(engine *Engine) bool { return engine.IsSleeper() && engine.Version == digest })
 }
 
-// mayRetain reports whether engine, which does not serve, could do so after a wake.
-func (m *Machine) mayRetain(goal Goal, engine *Engine) bool {
+func (m *Machine) canServeAfterWake(goal Goal, engine *Engine) bool {
 	judgment, _ := m.judgeEngine(goal, engine)
-	return engine.isValidated && judgment == controlapi.JudgmentServe && slices.Contains(goal.Retainable, engine.Version)
+	return engine.isValidated && judgment == controlapi.JudgmentServe
+}
+
+// mayRetain reports whether engine, which does not serve, may be asleep without being the standby.
+func (m *Machine) mayRetain(goal Goal, engine *Engine) bool {
+	return m.canServeAfterWake(goal, engine) && slices.Contains(goal.Retainable, engine.Version)
 }
 
 // retireEngine frees the device memory of an engine that no planned version can use.
 func (m *Machine) retireEngine(now time.Time, goal Goal, engine *Engine) {
-	if engine.State == StateIdle && engine.CanSleep && m.sleepFailure == nil && !goal.isPlanned(engine.Version) && m.mayRetain(goal, engine) {
-		engine.HasHostCopy = true
+	isStandby := controlapi.IsReference(goal.Desired, m.config.Worker) && m.findStandby() == nil && m.mayBeStandby(goal, engine)
+	if engine.State == StateIdle && engine.CanSleep && m.sleepFailure == nil && !goal.isPlanned(engine.Version) && (isStandby || m.mayRetain(goal, engine)) {
+		engine.HasHostCopy, engine.isStandby = true, isStandby
 		m.beginAction(now, engine, StateFallingAsleep, ActionSleep)
 	} else {
 		m.stopEngine(now, engine, Effect{})
 	}
 }
 
-// stopUnneededSleepers leaves the sleepers that are about to wake, and the most urgent other one, because each keeps some device memory.
+// stopUnneededSleepers leaves the standby, the sleepers that are about to wake, and the most urgent other one, because each keeps some device memory.
 // It leaves no other one after a failed start of a committed version, for which that memory may have been missing.
 func (m *Machine) stopUnneededSleepers(now time.Time, goal Goal) {
 	var spare *Engine
@@ -52,7 +57,7 @@ func (m *Machine) stopUnneededSleepers(now time.Time, goal Goal) {
 		}
 	}
 	for _, engine := range m.engines {
-		if engine.IsSleeper() && (engine != spare && !goal.isPlanned(engine.Version) || !m.mayRetain(goal, engine)) {
+		if engine.IsSleeper() && !engine.isStandby && (engine != spare && !goal.isPlanned(engine.Version) || !m.mayRetain(goal, engine)) {
 			m.stopEngine(now, engine, Effect{})
 		}
 	}
