@@ -40,6 +40,7 @@ type workerUpdate struct {
 	site, binaryPath              string
 	stageCommand, activateCommand string
 	isSettingsOnly, isDryRun      bool
+	keepsProcesses                bool
 
 	control   *client.Client
 	directory string
@@ -56,8 +57,12 @@ It restarts each worker whose binary differs from --binary, or whose settings
 differ from the fleet directory's, joined workers included. It starts with a small
 batch, and stops at the first worker that fails. Repeat the command to resume.
 
-Each command gets the fleet directory and the worker's name as arguments. The
-default ones use SSH, and are in a checkout or an unpacked release archive.`,
+A running worker adopts new engine commands and allowed arguments. --no-restart
+installs such settings on all workers at once, and waits until they have them.
+
+Each command gets the fleet directory and the worker's name as arguments, after
+--no-restart for an activation with that flag. The default ones use SSH, and are
+in a checkout or an unpacked release archive.`,
 		Example:           "  gulmora init fleet/provisioned.yaml --dir fleet\n  gulmora node update",
 		ValidArgsFunction: completeNames((*controlv1.Status).GetNodes),
 		PreRunE:           func(*cobra.Command, []string) error { return u.validateFlags() },
@@ -70,7 +75,8 @@ default ones use SSH, and are in a checkout or an unpacked release archive.`,
 	flags.StringVar(&u.site, "site", "", "update only this site's workers")
 	flags.StringVar(&u.binaryPath, "binary", os.Getenv(binaryVariable), "the binary `file` to install (default $"+binaryVariable+", or this program)")
 	flags.BoolVar(&u.isSettingsOnly, "settings-only", false, "keep each worker's binary")
-	flags.BoolVar(&u.options.IsForced, "force", false, "also restart workers that do not differ, as for a new engine or driver")
+	flags.BoolVar(&u.keepsProcesses, "no-restart", false, "install only the settings, and restart no worker")
+	flags.BoolVar(&u.options.IsForced, "force", false, "also restart workers that do not differ, as for a new driver")
 	flags.BoolVar(&u.isDryRun, "dry-run", false, "list the workers that would restart")
 	flags.Var((*units.Share)(&u.options.MaxUtilization), "max-utilization", "the share of the remaining slots that the load may occupy")
 	flags.IntVar(&u.options.FirstBatchSize, "first-batch", 0, "workers to restart until one serves again (default about half of what the load allows)")
@@ -79,6 +85,7 @@ default ones use SSH, and are in a checkout or an unpacked release archive.`,
 	flags.BoolVar(&u.options.AcceptsOutage, acceptOutageFlag, false, "restart one worker at a time even if the load does not allow it")
 	flags.StringVar(&u.stageCommand, "stage-command", "deploy/stage-node", "`program` that copies a worker's files without disturbing it")
 	flags.StringVar(&u.activateCommand, "activate-command", "deploy/activate-node", "`program` that installs them and restarts the worker")
+	command.MarkFlagsMutuallyExclusive("no-restart", "force")
 	_ = command.RegisterFlagCompletionFunc("site", completeNames((*controlv1.Status).GetSites))
 	return command
 }
@@ -92,7 +99,7 @@ func (u *workerUpdate) validateFlags() error {
 }
 
 func (u *workerUpdate) run(command *cobra.Command, control *client.Client, names []string) error {
-	u.control = control
+	u.control, u.isSettingsOnly = control, u.isSettingsOnly || u.keepsProcesses
 	fleet, err := rolling.NewEphemeralTracker(u, provision.GetRestartDirectory(u.directory))
 	if err != nil {
 		return err
@@ -114,7 +121,11 @@ func (u *workerUpdate) run(command *cobra.Command, control *client.Client, names
 	}
 	startedAt := time.Now()
 	u.options.ReportEvent = func(event string) { command.PrintErrf("%7s  %s\n", time.Since(startedAt).Round(time.Second), event) }
-	result, err := rolling.Run(command.Context(), fleet, u.options)
+	update := rolling.Run
+	if u.keepsProcesses {
+		update = rolling.Install
+	}
+	result, err := update(command.Context(), fleet, u.options)
 	err = errors.Join(err, fleet.Forget(result))
 	for _, name := range slices.Sorted(maps.Keys(result.Failed)) {
 		err = errors.Join(err, fmt.Errorf("%s: %s", name, result.Failed[name]))
@@ -189,11 +200,13 @@ func (u *workerUpdate) GetStatus(ctx context.Context) (*controlv1.Status, error)
 
 // RunStep implements rolling.Fleet.
 func (u *workerUpdate) RunStep(ctx context.Context, step rolling.Step, worker *controlv1.NodeStatus) error {
-	program := u.stageCommand
-	if step == rolling.StepActivate {
-		program = u.activateCommand
+	program, arguments := u.activateCommand, []string{u.directory, worker.GetName()}
+	if step == rolling.StepStage {
+		program = u.stageCommand
+	} else if step == rolling.StepInstall {
+		arguments = slices.Insert(arguments, 0, "--no-restart")
 	}
-	process := exec.CommandContext(ctx, program, u.directory, worker.GetName())
+	process := exec.CommandContext(ctx, program, arguments...)
 	process.Env = append(os.Environ(), binaryVariable+"="+u.binaryPath, "GULMORA_ADDRESS="+worker.GetAddress(),
 		fmt.Sprint("GULMORA_JOINED=", worker.GetJoined()), fmt.Sprint("GULMORA_SETTINGS_ONLY=", u.isSettingsOnly))
 	// In its own session, the command gets no interrupt from the terminal, and SSH fails instead of prompting.

@@ -21,6 +21,8 @@ const (
 	StepStage Step = "stage"
 	// StepActivate installs them, and returns once the worker's new process has started.
 	StepActivate Step = "activate"
+	// StepInstall replaces StepActivate, and leaves a running worker's process as it is.
+	StepInstall Step = "install"
 )
 
 // Options select the workers and limit the pace.
