@@ -201,10 +201,12 @@ func (u *workerUpdate) GetStatus(ctx context.Context) (*controlv1.Status, error)
 // RunStep implements rolling.Fleet.
 func (u *workerUpdate) RunStep(ctx context.Context, step rolling.Step, worker *controlv1.NodeStatus) error {
 	program, arguments := u.activateCommand, []string{u.directory, worker.GetName()}
-	if step == rolling.StepStage {
+	switch step {
+	case rolling.StepStage:
 		program = u.stageCommand
-	} else if step == rolling.StepInstall {
+	case rolling.StepInstall:
 		arguments = slices.Insert(arguments, 0, "--no-restart")
+	default:
 	}
 	process := exec.CommandContext(ctx, program, arguments...)
 	process.Env = append(os.Environ(), binaryVariable+"="+u.binaryPath, "GULMORA_ADDRESS="+worker.GetAddress(),
