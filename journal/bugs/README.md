@@ -339,6 +339,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B520](B520-empty-engine-controls-refused.md) | Empty or null engine controls get a 400 | fixed |
 | [B521](B521-second-port-unchecked.md) | An engine's other ports are not examined | fixed |
 | [B522](B522-time-wait-prevents-the-port-filter.md) | A connection in TIME_WAIT leaves an engine's port without its filter | fixed |
+| [B700](B700-wakes-that-fail-after-the-commit.md) | Wakes that all fail after the commit refuse requests | partly fixed |
 
 ## Models and storage
 

@@ -12,7 +12,7 @@ const (
 	// are started, so that a failed start or the noise of the load costs no further round.
 	extraStartShare, extraDeviationCount = 0.03, 2
 	// Starts are aborted once Outgoing's slots fall below minServedShare of the mean demand, or its requests wait for maxPreparationDelay.
-	// Random arrivals reach neither, which matters because each abort loses a start.
+	// Random arrivals reach the latter in about a third of the rollouts. A larger margin costs more starts than it saves (journal/preparation.md).
 	minServedShare      = 0.95
 	maxPreparationDelay = time.Second
 	// riseDeviationCount is the standard deviations of random arrivals above which the load has risen.
