@@ -45,6 +45,8 @@ type testFleet struct {
 	streams   chan *routertest.Stream
 	nodeCount int
 	siteSlots map[core.SiteName]int
+	// regions has that of each site's later routers.
+	regions map[core.SiteName]core.RegionName
 	// Every router accepts key.
 	key    apikey.Key
 	secret string
@@ -161,6 +163,7 @@ func (f *testFleet) startRouter(site core.SiteName, options ...func(*router.Conf
 	require.NoError(f.test, apikey.Save(started.config.APIKeysFile, f.key))
 	self.Config.Controls, self.Clock = []core.Member{f.control.Member}, &started.clock
 	self.Logger = cmp.Or(f.logger, self.Logger)
+	self.Config.Region, member.Region = f.regions[site], f.regions[site]
 	f.control.AddMember(member)
 	started.stop = nodetest.Start(f.test, func(ctx context.Context) error {
 		return router.Run(ctx, self, started.config, router.Dependencies{ClientListener: listener})

@@ -45,7 +45,7 @@ type crashState struct {
 // crashCandidate is what attribution needs of one request.
 type crashCandidate struct {
 	hash                     core.RequestHash
-	requestID                string
+	requestID, region        string
 	startedAt, canceledAt    time.Time
 	isStreamed, isResumption bool
 	// earlierCrashCount is 0 unless the request is on trial. earlierCrashAge is its body's age at the latest of those crashes.
@@ -62,7 +62,7 @@ type crashCandidate struct {
 // newCrashCandidate hashes the body, so the caller should hold no lock.
 func newCrashCandidate(request *workerv1.Request) *crashCandidate {
 	candidate := &crashCandidate{
-		hash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()), requestID: request.GetRequestId(),
+		hash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()), requestID: request.GetRequestId(), region: request.GetRegion(),
 		startedAt: time.Now(), isStreamed: request.GetIsStreamed(), isResumption: request.GetIsResumption(),
 		earlierCrashCount: request.GetCrashCount(), earlierCrashAge: time.Duration(request.GetCrashAgeMilliseconds()) * time.Millisecond,
 	}

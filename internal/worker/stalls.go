@@ -85,7 +85,7 @@ func (i *loadedInstance) encodeStall(kind workerv1.SuspectUpdate_Kind) *workerv1
 	updates := &workerv1.SuspectUpdates{}
 	for _, suspect := range i.stallSuspects {
 		updates.Updates = append(updates.Updates, &workerv1.SuspectUpdate{
-			Kind: kind, Fingerprint: suspect.hash.GetFingerprint(i.digest), CrashId: i.crashID, RequestId: suspect.requestID,
+			Kind: kind, Fingerprint: suspect.hash.GetFingerprint(i.digest), CrashId: i.crashID, RequestId: suspect.requestID, Region: suspect.region,
 			WasStreaming: suspect.hasTokens() && !suspect.isTrial(), IsCrashAmbiguous: suspect.isAmbiguous, CrashAgeMilliseconds: uint32(suspect.crashAge.Milliseconds()),
 		})
 	}

@@ -79,9 +79,11 @@ type Capacity struct {
 	// The router will soon withdraw this offer, so the receiver connects to another one of its site.
 	IsAboutToStop bool `protobuf:"varint,180,opt,name=is_about_to_stop,json=isAboutToStop,proto3" json:"is_about_to_stop,omitempty"`
 	// The region whose requests the router accepts, or empty.
-	Region        string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Region string `protobuf:"bytes,220,opt,name=region,proto3" json:"region,omitempty"`
+	// The part of relayed_digests that a third site of `region` offers.
+	RegionalRelayedDigests [][]byte `protobuf:"bytes,221,rep,name=regional_relayed_digests,json=regionalRelayedDigests,proto3" json:"regional_relayed_digests,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Capacity) Reset() {
@@ -168,6 +170,13 @@ func (x *Capacity) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Capacity) GetRegionalRelayedDigests() [][]byte {
+	if x != nil {
+		return x.RegionalRelayedDigests
+	}
+	return nil
 }
 
 // VersionCapacity is the free stream slots of the workers that have one version ready. Offers
@@ -321,7 +330,7 @@ var File_gulmora_router_v1_spill_proto protoreflect.FileDescriptor
 const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\n" +
 	"\x1dgulmora/router/v1/spill.proto\x12\x11gulmora.router.v1\"\r\n" +
-	"\x05ProbeJ\x04\b\x01\x10\x02\"\x85\x03\n" +
+	"\x05ProbeJ\x04\b\x01\x10\x02\"\xc0\x03\n" +
 	"\bCapacity\x12#\n" +
 	"\ranswers_probe\x18\x01 \x01(\bR\fanswersProbe\x12>\n" +
 	"\bversions\x18\x02 \x03(\v2\".gulmora.router.v1.VersionCapacityR\bversions\x12Q\n" +
@@ -330,7 +339,8 @@ const file_gulmora_router_v1_spill_proto_rawDesc = "" +
 	"\x12evicted_stream_ids\x18\x05 \x03(\x04R\x10evictedStreamIds\x12'\n" +
 	"\x0frelayed_digests\x18\x06 \x03(\fR\x0erelayedDigests\x12(\n" +
 	"\x10is_about_to_stop\x18\xb4\x01 \x01(\bR\risAboutToStop\x12\x17\n" +
-	"\x06region\x18\xdc\x01 \x01(\tR\x06region\"\xf6\x01\n" +
+	"\x06region\x18\xdc\x01 \x01(\tR\x06region\x129\n" +
+	"\x18regional_relayed_digests\x18\xdd\x01 \x03(\fR\x16regionalRelayedDigests\"\xf6\x01\n" +
 	"\x0fVersionCapacity\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vspare_slots\x18\x02 \x01(\x03R\n" +

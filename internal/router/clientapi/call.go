@@ -53,6 +53,7 @@ type call struct {
 	usage         dispatch.Usage
 	uncounted     usage.UncountedPrompt
 	queueDuration time.Duration
+	attempts      usage.AttemptLog
 }
 
 func newCall(request *http.Request) *call {
@@ -112,8 +113,10 @@ func (c *call) describeUsage(failure *apiError) usage.Request {
 		ID: c.requestID, KeyName: c.key.Name, Priority: c.key.Priority, Client: c.clientPseudonym, Epoch: c.label.Epoch, Version: c.label.Version, Site: c.label.Site, Worker: c.label.Worker,
 		Code: usage.CodeSuccess, QueueDuration: c.queueDuration, BodySize: c.bodySize, Uncounted: c.uncounted,
 		PromptTokenCount: c.usage.PromptTokenCount, CachedTokenCount: c.usage.CachedTokenCount, OutputTokenCount: c.usage.OutputTokenCount,
-		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: c.endedAt,
+		ReceivedAt: c.receivedAt, FirstTokenAt: c.firstTokenAt, EndedAt: c.endedAt, Region: c.key.Region, Attempts: c.attempts,
 	}
+	_, afterVersion, _ := strings.Cut(c.traceParent, "-")
+	request.TraceID, _, _ = strings.Cut(afterVersion, "-")
 	if c.endedAt.IsZero() {
 		request.EndedAt = time.Now()
 	}

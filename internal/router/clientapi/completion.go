@@ -71,6 +71,7 @@ func (s *Server) readCompletionRequest(request *http.Request, rank admission.Ran
 		BlockHashes:   prompt.BlockHashes,
 		Priority:      int32(key.Priority),
 		KeyHash:       key.GetHash(),
+		Region:        string(key.Region),
 		ResponseId:    sink.call.responseID,
 		ModelName:     s.options.ModelName,
 		CreatedAt:     sink.call.receivedAt.Unix(),

@@ -67,6 +67,8 @@ func convertFailure(result dispatch.Result) *apiError {
 	switch failure.Code {
 	case dispatch.CodeInvalidRequest, dispatch.CodeQuarantined, dispatch.CodeCanceled, dispatch.CodeClientTooSlow, dispatch.CodeStreamTimeout:
 		status = http.StatusBadRequest
+	case dispatch.CodeWrongRegion:
+		status = http.StatusMisdirectedRequest
 	}
 	return newAPIError(status, string(failure.Code), "%s", failure.Message)
 }
@@ -103,7 +105,7 @@ func (e *apiError) encodeResponse(header http.Header) []byte {
 	if e.status == http.StatusUnauthorized {
 		header.Set("Www-Authenticate", "Bearer")
 	}
-	if e.Code == codeTooManyConnections || e.Code == string(dispatch.CodeShuttingDown) {
+	if e.Code == codeTooManyConnections || e.Code == string(dispatch.CodeShuttingDown) || e.Code == string(dispatch.CodeWrongRegion) {
 		// A retry on a new connection can reach another router.
 		header.Set("Connection", "close")
 	}

@@ -39,7 +39,7 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 		key, isAuthenticated := s.authenticateClient(request)
 		call.key, call.source = key, findSocket(writer.(netConnWrapper).NetConn())
 		var refusal *apiError
-		switch {
+		switch regionFailure := s.options.Dispatcher.CheckRegion(key.Region); {
 		case call.source.isExcess && s.sockets.countSockets() > s.sockets.limit:
 			refusal = newAPIError(http.StatusServiceUnavailable, codeTooManyConnections, "the router has more than its limit of %d client connections", s.sockets.limit)
 		case keysErr != nil:
@@ -48,6 +48,8 @@ func (s *Server) wrapEndpoint(method string, handle endpointHandler) http.Handle
 			refusal = newAPIError(http.StatusServiceUnavailable, string(dispatch.CodeNoLease), "the router holds no lease, so its API keys may be incomplete")
 		case !isAuthenticated:
 			refusal = newAPIError(http.StatusUnauthorized, "invalid_api_key", "the Authorization header must be \"Bearer \" and a valid API key")
+		case regionFailure != nil:
+			refusal = convertFailure(dispatch.Result{Failure: regionFailure})
 		case request.Method != method && (request.Method != http.MethodHead || method != http.MethodGet):
 			writer.Header().Set("Allow", method)
 			refusal = newAPIError(http.StatusMethodNotAllowed, "method_not_allowed", "the method must be %s", method)

@@ -184,6 +184,7 @@ func (r *response) End(result dispatch.Result) {
 		}
 	}
 	r.call.usage, r.call.uncounted, r.call.queueDuration, r.call.endedAt = result.Usage, result.Uncounted, result.QueueDuration, time.Now()
+	r.call.attempts = result.Attempts
 	if failure == nil && !r.isStreamed {
 		if isReserved := r.reserveBody(len(result.End.GetBody())); !isReserved {
 			failure = newAPIError(http.StatusServiceUnavailable, codeOverloaded, "%v", errMemoryLimit)

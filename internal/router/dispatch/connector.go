@@ -9,7 +9,6 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/backoff"
-	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/streamlink"
 	"github.com/gulmora/gulmora/internal/net/transport"
 )
@@ -128,8 +127,9 @@ func (c *connector) runLink(ctx context.Context, key linkKey, conn net.Conn) err
 // newReceiver also sends the link's first update of suspects, which informs a
 // router that has restarted or was cut off, and subscribes to a worker's relay.
 func (c *connector) newReceiver(member core.Member, client link) receiver {
-	client.SendSuspects(&workerv1.SuspectUpdates{Updates: append(c.suspects.ListRetractions(), c.suspects.ListQuarantined(time.Now())...)})
-	return receiver{services: c.services, flusher: c.flusher, upstream: newUpstream(member, client, c.config.SilenceMargin)}
+	connected := newUpstream(member, client, c.config.SilenceMargin)
+	connected.sendSuspects(c.suspects.ListUpdates(time.Now()))
+	return receiver{services: c.services, flusher: c.flusher, upstream: connected}
 }
 
 func (c *connector) runWorkerLink(ctx context.Context, member core.Member, client link) error {

@@ -29,6 +29,8 @@ const drainPollInterval = 20 * time.Millisecond
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
 	*services
+	// self has the name, the site and the configured region.
+	self        core.Member
 	events      *eventlog.Log
 	load        loadmeter.Meter
 	flusher     *flusher
@@ -44,7 +46,8 @@ func New(router *node.Node, config Config, lease Lease, requestMemory *memorybud
 	dispatcher := newDispatcher(config, router.Identity.Site, lease, router.Logger, router.Metrics)
 	dispatcher.requestMemory, dispatcher.isSaturated = requestMemory, isSaturated
 	dispatcher.connector.name, dispatcher.connector.dialer = router.Identity.Name, router.Dialer
-	dispatcher.events = router.Events
+	dispatcher.events, dispatcher.self = router.Events, core.Member{Name: router.Identity.Name, Site: router.Identity.Site, Region: router.Config.Region}
+	dispatcher.scheduler.region.setRegion(router.Config.Region)
 	router.Server.HandleProtocol(SpillProtocol, []core.Role{core.RoleRouter}, dispatcher.spillServer.serveConnection)
 	return dispatcher
 }
@@ -87,6 +90,7 @@ func (d *Dispatcher) runTimers(ctx context.Context) {
 // members of its registry. It does not block.
 func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 	d.suspects.SetWorkerCount(len(controlapi.ListMembers(desired.GetRegistry(), core.RoleWorker)))
+	d.scheduler.region.setRegion(controlapi.GetAcceptedRegion(desired.GetRegistry(), d.self))
 	d.states.Publish(desired)
 	d.scheduler.applyDesiredState(desired)
 }
@@ -96,7 +100,11 @@ func (d *Dispatcher) ApplyDesiredState(desired *controlv1.DesiredState) {
 func (d *Dispatcher) Start(request *workerv1.Request, sink Sink) *Stream {
 	stream := &Stream{services: d.services, request: request, response: response{sink: sink}}
 	stream.trial = suspect.NewTrial(d.suspects, d.publishSuspect, request)
-	if !isLowPriority(request) { // A rollout need not carry low priority.
+	switch {
+	case isLowPriority(request): // A rollout need not carry low priority.
+	case request.GetRegion() != "":
+		stream.loadEntry = d.load.OpenRegionalStream(stream.getCohort(), time.Now())
+	default:
 		stream.loadEntry = d.load.OpenStream(stream.getCohort(), time.Now())
 	}
 	stream.start()
@@ -117,6 +125,9 @@ func (d *Dispatcher) SampleReport() *controlv1.SiteReport {
 	d.scheduler.mutex.Lock()
 	defer d.scheduler.mutex.Unlock()
 	report.Load.QueuedCount = uint32(d.scheduler.queue.CountAboveLowPriority())
+	if report.Load.Regional != nil {
+		report.Load.Regional.QueuedCount = uint32(d.scheduler.queue.CountRegionalAboveLowPriority())
+	}
 	report.Load.QueueTimeout = durationpb.New(max(d.config.QueueTimeout, d.config.RolloutQueueTimeout))
 	d.scheduler.workers.completeReport(report, now)
 	return report

@@ -67,6 +67,12 @@
 //   - Requests leave a silent link after peerSilenceTimeout. If the whole path is silent,
 //     streams without a token leave after unresponsiveTimeout.
 //
+// # Regions
+//
+// upstream.mayReceive guards the two things that leave a site: requests, and the updates of suspects. It trusts only the region that a peer has
+// announced on that connection, and the peer checks each request again. Regional requests have queues of their own. While one waits,
+// younger requests without a region may use only the sites of other regions, so that it gets the region's next slot, and delays nobody else.
+//
 // # Waiting
 //
 // Each version has its own queues, as does each cohort that waits for a cutover. The latter

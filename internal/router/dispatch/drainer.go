@@ -206,7 +206,7 @@ func (p *drainPass) estimateDrainDuration(stream *Stream) time.Duration {
 func (p *drainPass) advanceMigration(stream *Stream) {
 	version, warmed := p.getVersion(stream.getDigest()), stream.migration.getWarmedTarget()
 	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.spareSlotCount < 0 || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
-	hasSlot := warmed != nil || !p.yieldsToQueue(stream) && version.claimSlot(mayUsePeer)
+	hasSlot := warmed != nil || !p.yieldsToQueue(stream) && version.claimSlot(mayUsePeer, stream.getRegion())
 	if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled && !hasSlot {
 		sink.requestMigration()
 	}
@@ -250,7 +250,7 @@ func (p *drainPass) startMigration(stream *Stream, maxBacklog time.Duration, may
 	target := p.assignTarget(stream, warmed, mayUsePeer, maxBacklog)
 	if target.upstream == nil {
 		// What one stream avoids says nothing about the others.
-		if len(moved.listAvoided(p.now)) == 1 && !isLowPriority(stream.request) {
+		if len(moved.listAvoided(p.now)) == 1 && !isLowPriority(stream.request) && (!mayUsePeer || stream.getRegion() == "") {
 			version.minBacklogs[mayUsePeer] = maxBacklog + 1
 		}
 		return false
@@ -269,9 +269,11 @@ func (p *drainPass) getStartLimit(version *versionDrain) int {
 	return int(min(math.Ceil(siteCount*p.ownShare), maxStartsPerPass))
 }
 
-func (v *versionDrain) claimSlot(mayUsePeer bool) (isClaimed bool) {
+func (v *versionDrain) claimSlot(mayUsePeer bool, region core.RegionName) (isClaimed bool) {
 	slotCount := v.localSlotCount
-	if mayUsePeer {
+	if mayUsePeer && region != "" {
+		slotCount += v.regionalSlotCount
+	} else if mayUsePeer {
 		slotCount += v.remoteSlotCount
 	}
 	if v.claimedCount >= slotCount {

@@ -47,6 +47,8 @@ func (s drainSource) includesStream(stream *Stream) bool {
 // migrationTargets is the slots to which the streams of one version can move.
 type migrationTargets struct {
 	localSlotCount, remoteSlotCount int
+	// regionalSlotCount is the part of remoteSlotCount that is in this router's region.
+	regionalSlotCount int
 	// unclaimedSlotCount is the part of localSlotCount that no router's queue needs.
 	unclaimedSlotCount int
 	// workerCount is the workers that have the local slots.
@@ -128,6 +130,9 @@ func (s *scheduler) surveyMigrationTargets(digest core.Digest, now time.Time) (t
 	for _, listed := range s.peers.members {
 		if slotCount, _ := listed.path.GetSpareSlots(now, digest, spill.PurposeMigration); slotCount > 0 {
 			targets.remoteSlotCount += slotCount
+			if listed.mayReceive(s.region.getRegion()) {
+				targets.regionalSlotCount += slotCount
+			}
 			targets.longestRoundTrip = max(targets.longestRoundTrip, listed.path.ListLinks()[0].GetRoundTrip())
 		}
 	}

@@ -52,11 +52,11 @@ func (p *peerPool) removeLink(removed *upstream) {
 	p.linksChanged.Notify()
 }
 
-// hasVersion reports whether any peer, full or not, can serve digest.
-func (p *peerPool) hasVersion(digest core.Digest, now time.Time) bool {
+// hasVersion reports whether any peer, full or not, can serve digest for region.
+func (p *peerPool) hasVersion(digest core.Digest, region core.RegionName, now time.Time) bool {
 	return slices.ContainsFunc(p.members, func(listed *peer) bool {
 		_, isOffered := listed.path.GetSpareSlots(now, digest, spill.PurposeStart)
-		return isOffered
+		return isOffered && listed.mayReceive(region)
 	})
 }
 
@@ -85,14 +85,14 @@ func (p *peerPool) choosePeer(request *slotRequest, purpose spill.Purpose) *upst
 
 // canRelay reports whether any peer reaches a site with digest.
 func (p *peerPool) canRelay(digest core.Digest, now time.Time) bool {
-	return slices.ContainsFunc(p.members, func(listed *peer) bool { return listed.path.CanRelay(now, digest) })
+	return slices.ContainsFunc(p.members, func(listed *peer) bool { return listed.path.CanRelay(now, digest, false) })
 }
 
 // chooseRelay returns a link to the nearest peer that can pass request on to a third site, or nil.
 func (p *peerPool) chooseRelay(request *slotRequest) *upstream {
 	var chosen *spill.Link[*upstream]
 	for _, listed := range p.members {
-		if !listed.path.CanRelay(request.now, request.digest) {
+		if !listed.path.CanRelay(request.now, request.digest, request.region != "") {
 			continue
 		}
 		if eligible := listed.chooseLink(request); eligible != nil && (chosen == nil || eligible.GetRoundTrip() < chosen.GetRoundTrip()) {

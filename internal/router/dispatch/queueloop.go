@@ -29,9 +29,7 @@ func retryQueuedStreams(ctx context.Context, slots *scheduler) {
 			}
 			continue
 		}
-		for _, key := range keys {
-			retryQueue(slots, key)
-		}
+		retryQueues(slots, keys)
 		slots.claimsChanged.Notify()
 		if now := time.Now(); now.After(nextExpiryAt) {
 			nextExpiryAt = now.Add(expiryInterval)
@@ -43,14 +41,23 @@ func retryQueuedStreams(ctx context.Context, slots *scheduler) {
 	}
 }
 
-// retryQueue routes the streams that wait for key in order, until one stays queued.
-func retryQueue(slots *scheduler, key waitqueue.Key) {
-	for isBlocked := false; !isBlocked; {
-		first := callWithLock(slots, func() *Stream { return slots.queue.FindFirst(key) })
-		if first == nil {
-			return
+// retryQueues repeats its pass while a regional queue advances, because that takes turns with the other of its class, in order of arrival.
+func retryQueues(slots *scheduler, keys []waitqueue.Key) {
+	for needsPass := true; needsPass; {
+		needsPass = false
+		for _, key := range keys {
+			needsPass = retryQueue(slots, key) && key.IsRegional || needsPass
 		}
-		isBlocked = retryQueuedStream(first, key)
+	}
+}
+
+// retryQueue routes the streams that wait for key in order, until one stays queued.
+func retryQueue(slots *scheduler, key waitqueue.Key) (hasAdvanced bool) {
+	for ; ; hasAdvanced = true {
+		first := callWithLock(slots, func() *Stream { return slots.queue.FindFirst(key) })
+		if first == nil || retryQueuedStream(first, key) {
+			return hasAdvanced
+		}
 	}
 }
 

@@ -158,7 +158,9 @@ func (r *receiver) deliverOutput(event *outputEvent) (needsFlush bool) {
 func (r *receiver) HandleAccept(streamID streamlink.StreamID, accept *workerv1.Accept) {
 	r.deliverOutputs()
 	visitStream(r.upstream, streamID, func(stream *Stream) {
-		if !stream.response.isPinned() {
+		if accept.GetIsRelayNotice() {
+			stream.recordRelayNotice(accept)
+		} else if !stream.response.isPinned() {
 			stream.needsHold, stream.response.label = false, decodeLabel(accept)
 			stream.loadEntry.SetVersion(stream.getDigest())
 		}
@@ -259,6 +261,9 @@ func (r *peerReceiver) HandleState(encoded []byte) error {
 	r.upstream.client.EnableEndParts()
 	r.upstream.client.EnableReceipts()
 	r.upstream.acceptsWindows.Store(capacity.GetClusterVersion() >= core.ClusterVersion6)
+	if r.upstream.peerRegion.setRegion(core.RegionName(capacity.GetRegion())) && capacity.GetRegion() == string(r.services.scheduler.region.getRegion()) {
+		r.upstream.sendSuspects(r.services.suspects.ListUpdates(time.Now())) // The link's first update lacked those of the region.
+	}
 	r.services.scheduler.applyPeerCapacity(r.upstream, capacity)
 	return nil
 }

@@ -97,7 +97,7 @@ func (s *Stream) getSlotTimeout(now time.Time) time.Duration {
 		// The stream spilled because this site is full, and gets its next free slot.
 		return max(s.services.scheduler.getQueueTimeout(now), resumeTimeout, s.services.config.TokenTimeout)
 	case s.response.isPinned():
-		return max(s.services.scheduler.getResumptionTimeout(s.getDigest(), now), resumeTimeout)
+		return max(s.services.scheduler.getResumptionTimeout(s.getDigest(), s.getRegion(), now), resumeTimeout)
 	case s.retry.budget.HasFailed():
 		return max(s.services.scheduler.getQueueTimeout(now), resumeTimeout)
 	default:
@@ -178,7 +178,7 @@ func (s *Stream) getCutoverQueue() waitqueue.Key {
 }
 
 func (s *Stream) getSlotQueue() waitqueue.Key {
-	key := waitqueue.Key{Reason: waitqueue.Capacity, Priority: core.Priority(s.request.GetPriority()), Digest: s.getDigest()}
+	key := waitqueue.Key{Reason: waitqueue.Capacity, Priority: core.Priority(s.request.GetPriority()), Digest: s.getDigest(), IsRegional: s.getRegion() != ""}
 	switch {
 	case s.request.GetNeedsIsolation():
 		key.Reason = waitqueue.Isolation
@@ -217,7 +217,7 @@ func (s *Stream) waitInQueue(key waitqueue.Key, now time.Time) {
 	}
 }
 
-func (s *Stream) failWithoutSlot() { s.fail(s.getSlotFailure()) }
+func (s *Stream) failWithoutSlot() { s.fail(restrictFailure(s.getSlotFailure(), s.getRegion())) }
 
 // startAttempt leaves stateRouting if an upstream has a free slot, and no stream in the queue for key is older.
 // Otherwise it returns what the stream must wait for.
@@ -255,7 +255,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		promptHash: s.request.GetPromptHash(), blockHashes: s.request.GetBlockHashes(), promptSize: s.countPrefillBytes(),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer || s.mayRelay, mayUseRelay: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
-		keyHash: s.request.GetKeyHash(), rank: s.getSlotQueue().GetRank(), peerRefusedAt: s.retry.peerRefusedAt,
+		keyHash: s.request.GetKeyHash(), rank: s.getSlotQueue().GetRank(), peerRefusedAt: s.retry.peerRefusedAt, region: s.getRegion(),
 	}
 	switch {
 	case isLowPriority(s.request):
@@ -306,7 +306,9 @@ func (s *Stream) sendRequest(assigned *attempt, reserve []openaiwire.Output, isM
 	request.OutputWindow = s.getOutputWindow(target)
 	assigned.hasWindow = request.OutputWindow > 0
 	s.services.metrics.countAttempt(target.isPeer(), isPinned)
-	err := target.client.Start(assigned.id, request)
+	request.NeedsRelayNotice = assigned.isRelayed
+	s.recordAttempt(target.member, isMigration)
+	err := target.startRequest(assigned, request)
 	request.Checkpoint = nil
 	if err != nil {
 		assigned.release()

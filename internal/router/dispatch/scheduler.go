@@ -32,6 +32,8 @@ type queueEntry = waitqueue.Entry[*Stream]
 type scheduler struct {
 	// drainsChanged wakes the drainer, workersChanged the monitor, and claimsChanged publishClaims.
 	streamQueued, drainsChanged, workersChanged, claimsChanged wakeup.Signal
+	// region is the one whose requests the router accepts.
+	region atomicRegion
 
 	mutex        sync.Mutex
 	desired      *controlv1.DesiredState
@@ -153,6 +155,9 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	if s.queue.HasPredecessor(entry, position) {
 		return attempt{}
 	}
+	if s.queue.HasRegionalPredecessor(entry, position) {
+		request.awaitedRegion = s.region.getRegion()
+	}
 	request.waitsForPrefill = request.purpose == spill.PurposeStart && s.queue.IsShortagePlanned(request.digest, request.now)
 	if request.waitsForPrefill && s.workers.isPeerRetryDelayed(request) {
 		request.mayUsePeer = false
@@ -170,7 +175,7 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 		chosen = placement{upstream: s.peers.chooseShorterQueue(request, request.now.Sub(position.StartedAt)), isTransfer: true}
 	}
 	mayUseRelay := request.mayUseRelay && request.now.Sub(request.peerRefusedAt) >= peerRetryDelay
-	if chosen.upstream == nil && mayUseRelay && !s.hasUpstreamLocked(request.digest, request.now) {
+	if chosen.upstream == nil && mayUseRelay && !s.hasUpstreamLocked(request.digest, request.region, request.now) {
 		chosen = placement{upstream: s.peers.chooseRelay(request), isRelayed: true}
 	}
 	if chosen.upstream != nil {
@@ -254,10 +259,10 @@ func (s *scheduler) getQueueTimeout(now time.Time) time.Duration {
 }
 
 // getResumptionTimeout returns the queue's timeout if waiting for a slot for digest can help, and otherwise 0.
-func (s *scheduler) getResumptionTimeout(digest core.Digest, now time.Time) time.Duration {
+func (s *scheduler) getResumptionTimeout(digest core.Digest, region core.RegionName, now time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.hasUpstreamLocked(digest, now) {
+	if !s.hasUpstreamLocked(digest, region, now) {
 		return 0
 	}
 	return s.queue.GetTimeout(now)
@@ -269,8 +274,8 @@ func (s *scheduler) hasLocalVersion(digest core.Digest) bool {
 	return s.workers.hasVersion(digest)
 }
 
-func (s *scheduler) hasUpstreamLocked(digest core.Digest, now time.Time) bool {
-	return s.workers.hasVersion(digest) || s.peers.hasVersion(digest, now)
+func (s *scheduler) hasUpstreamLocked(digest core.Digest, region core.RegionName, now time.Time) bool {
+	return s.workers.hasVersion(digest) || s.peers.hasVersion(digest, region, now)
 }
 
 // canServe reports whether any upstream, full or not, has digest, or a request would wait for a worker that loads it.
@@ -282,7 +287,7 @@ func (s *scheduler) canServe(digest core.Digest) bool {
 		version := controlapi.FindWorkerVersion(listed.status.GetReport(), digest[:])
 		return listed.isAccepting() && controlapi.HasCompleteCopy(version) && version.GetError() == ""
 	}
-	return s.hasUpstreamLocked(digest, now) || s.peers.canRelay(digest, now) || s.queue.IsShortagePlanned(digest, now) && slices.ContainsFunc(s.workers.members, isLoading)
+	return s.hasUpstreamLocked(digest, "", now) || s.peers.canRelay(digest, now) || s.queue.IsShortagePlanned(digest, now) && slices.ContainsFunc(s.workers.members, isLoading)
 }
 
 // sampleOffer withholds the slots that this router's queue needs.
@@ -298,11 +303,11 @@ func (s *scheduler) sampleOffer() spill.Offer {
 			offer.Queues[digest] = spill.QueueState{SlotCount: s.workers.countReadySlots(digest, now), WaitDuration: s.queue.GetLongestWait(digest, now)}
 		}
 	}
-	offer.Relayed = map[core.Digest]bool{}
+	offer.Relayed, offer.Region = map[core.Digest]bool{}, s.region.getRegion()
 	for _, listed := range s.peers.members {
 		for _, digest := range listed.path.ListVersions(now) {
 			if _, isLocal := offer.Start[digest]; !isLocal {
-				offer.Relayed[digest] = true
+				offer.Relayed[digest] = offer.Relayed[digest] || offer.Region != "" && listed.mayReceive(offer.Region)
 			}
 		}
 	}
@@ -343,7 +348,7 @@ func (s *scheduler) sendSuspectsToPeers(updates *workerv1.SuspectUpdates) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, listed := range s.peers.members {
-		listed.path.ListLinks()[0].Connection.client.SendSuspects(updates)
+		listed.path.ListLinks()[0].Connection.sendSuspects(updates)
 	}
 }
 
@@ -358,12 +363,15 @@ func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) (roundTrip
 	for _, connected := range s.workers.members {
 		if relayCount < relayWorkerCount && !connected.client.IsSilent(now, connected.silenceTimeout) {
 			relayCount++
-			connected.client.SendSuspects(updates)
+			connected.sendSuspects(updates)
 		}
 	}
 	if relayCount == 0 {
-		if index := slices.IndexFunc(s.peers.members, func(listed *peer) bool { return len(listed.path.ListVersions(now)) > 0 }); index >= 0 {
-			s.peers.members[index].path.ListLinks()[0].Connection.client.SendSuspects(&workerv1.SuspectUpdates{Updates: updates.GetUpdates(), NeedsPublication: true})
+		canPublish := func(listed *peer) bool {
+			return len(listed.path.ListVersions(now)) > 0 && listed.mayReceive(core.RegionName(update.GetRegion()))
+		}
+		if index := slices.IndexFunc(s.peers.members, canPublish); index >= 0 {
+			s.peers.members[index].path.ListLinks()[0].Connection.sendSuspects(&workerv1.SuspectUpdates{Updates: updates.GetUpdates(), NeedsPublication: true})
 		}
 	}
 	if s.routerCount <= 1 {

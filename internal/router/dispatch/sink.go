@@ -64,6 +64,7 @@ type Result struct {
 	hasFailedAttempt bool
 	// QueueDuration is the request's total time in this router's wait queue.
 	QueueDuration time.Duration
+	Attempts      usage.AttemptLog
 	// Uncounted is zero unless the request was canceled on a worker of this site, and Usage has no prompt.
 	Uncounted usage.UncountedPrompt
 }
@@ -96,6 +97,7 @@ const (
 	CodeStreamTimeout   FailureCode = "stream_timeout"
 	CodeClientTooSlow   FailureCode = "client_too_slow"
 	CodeCanceled        FailureCode = "canceled"
+	CodeWrongRegion     FailureCode = "wrong_region"
 )
 
 // Failure is why a request did not succeed. Clients see both fields.

@@ -32,6 +32,9 @@ type slotRequest struct {
 	maxRoundTrip time.Duration
 	// peerRefusedAt is zero unless a peer has refused the request.
 	peerRefusedAt time.Time
+	// region is that of the API key. awaitedRegion, unless empty, is that of a queued request that precedes this one,
+	// which then gets only the upstreams that the other may not use.
+	region, awaitedRegion core.RegionName
 	// rank selects the credits that the request may use.
 	rank waitqueue.Rank
 
@@ -78,6 +81,9 @@ type placement struct {
 // acceptsUpstream requires scheduler.mutex. It excludes a peer's whole site, whose
 // routers share their workers and usually fail together.
 func (r *slotRequest) acceptsUpstream(candidate *upstream) bool {
+	if !candidate.mayReceive(r.region) || r.awaitedRegion != "" && candidate.mayReceive(r.awaitedRegion) {
+		return false
+	}
 	isExcluded := slices.ContainsFunc(r.excluded, func(tried *upstream) bool {
 		return tried == candidate || candidate.isPeer() && tried.member.Site == candidate.member.Site
 	})

@@ -134,6 +134,7 @@ type spillSession struct {
 // HandleStart implements streamlink.Handler. A request with an epoch is a resumption.
 func (s *spillSession) HandleStart(streamID streamlink.StreamID, request *workerv1.Request) {
 	sink := &spillSink{session: s, streamID: streamID, memory: s.services.requestMemory.NewReservation(request.GetKeyHash(), core.Priority(request.GetPriority()))}
+	sink.needsRelayNotice = request.GetNeedsRelayNotice()
 	isReserved := sink.memory.TryResize(units.Bytes(len(request.GetBody()) + len(request.GetCheckpoint())))
 	if !isReserved {
 		sink.End(Result{End: streamlink.NewFailure(workerv1.ErrorCode_ERROR_CODE_NO_MEMORY, "the body exceeds its key's share of request_memory")})
@@ -193,6 +194,8 @@ type spillSink struct {
 	session  *spillSession
 	streamID streamlink.StreamID
 	memory   memorybudget.Reservation
+	// needsRelayNotice is that of the request as it arrived.
+	needsRelayNotice bool
 }
 
 // requestMigration asks the ingress router to move the stream.

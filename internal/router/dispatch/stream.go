@@ -12,6 +12,7 @@ import (
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
 	"github.com/gulmora/gulmora/internal/router/prefill"
 	"github.com/gulmora/gulmora/internal/router/suspect"
+	"github.com/gulmora/gulmora/internal/router/usage"
 )
 
 // streamState is what a Stream waits for from its upstreams. After a failed
@@ -65,6 +66,8 @@ type Stream struct {
 	backlog    prefill.Backlog
 	cachedSize int
 	retry      retryState
+	// attempts is empty if isFromPeer.
+	attempts usage.AttemptLog
 	// trial is the zero value if isFromPeer.
 	trial suspect.Trial
 	// A change of queueEntry also needs scheduler.mutex.
@@ -108,9 +111,11 @@ func (s *Stream) start() {
 	s.services.streams.addElement(s)
 	if s.services.isStopping.Load() {
 		s.fail(failureShuttingDown)
-		return
+	} else if failure := s.services.CheckRegion(s.getRegion()); failure != nil {
+		s.fail(failure)
+	} else {
+		s.route()
 	}
-	s.route()
 }
 
 // beginResponse leaves phaseEmpty, by beginning either the sink or a hold.
@@ -200,7 +205,7 @@ func (s *Stream) finish(result Result) {
 	s.attempt.cancel()
 	s.trial.End(s.getProgress(time.Now()))
 	s.services.scheduler.dequeue(&s.queueEntry)
-	result.QueueDuration, result.hasFailedAttempt = s.queueEntry.GetWaitDuration(), s.retry.budget.HasFailed()
+	result.QueueDuration, result.hasFailedAttempt, result.Attempts = s.queueEntry.GetWaitDuration(), s.retry.budget.HasFailed(), s.attempts
 	s.recordDecoding(result.Usage)
 	s.response.end(result)
 	s.loadEntry.Close()

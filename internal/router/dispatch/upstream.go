@@ -56,6 +56,8 @@ type upstream struct {
 	silenceTimeout time.Duration
 	// acceptsWindows means that the upstream has cluster version 6.
 	acceptsWindows atomic.Bool
+	// peerRegion is from a peer's latest offer.
+	peerRegion atomicRegion
 	// streamCount is len(streams).
 	streamCount atomic.Int64
 	// prefillByteCount is the uncached prompts of the streamed attempts on a worker that have no token yet.

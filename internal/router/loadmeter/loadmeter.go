@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
@@ -35,6 +36,8 @@ type Meter struct {
 	// startCounts is keyed by the time after origin, rounded to ageResolution. No count in either map is 0.
 	startCounts   map[time.Duration]uint32
 	versionCounts map[core.Digest]uint32
+	// regional also counts the streams of regional API keys. It is nil until the first.
+	regional atomic.Pointer[Meter]
 }
 
 // Entry is one open stream. The methods of the zero value do nothing.
@@ -43,6 +46,8 @@ type Entry struct {
 	cohort core.Cohort
 	start  time.Duration
 	digest core.Digest
+	// regional is nil, or the stream's entry in meter.regional.
+	regional *Entry
 }
 
 // OpenStream counts a stream until the result is closed.
@@ -60,10 +65,23 @@ func (m *Meter) OpenStream(cohort core.Cohort, now time.Time) Entry {
 	return entry
 }
 
+// OpenRegionalStream is OpenStream for a stream that cannot leave the router's region.
+func (m *Meter) OpenRegionalStream(cohort core.Cohort, now time.Time) Entry {
+	if m.regional.Load() == nil {
+		m.regional.CompareAndSwap(nil, &Meter{})
+	}
+	entry := m.OpenStream(cohort, now)
+	entry.regional = new(m.regional.Load().OpenStream(cohort, now))
+	return entry
+}
+
 // SetVersion records the version that the stream occupies a slot of, or none with the zero digest.
 func (e *Entry) SetVersion(digest core.Digest) {
 	if e.meter == nil || digest == e.digest {
 		return
+	}
+	if e.regional != nil {
+		e.regional.SetVersion(digest)
 	}
 	e.meter.mutex.Lock()
 	defer e.meter.mutex.Unlock()
@@ -88,6 +106,9 @@ func (e *Entry) Close() {
 	meter := e.meter
 	if meter == nil {
 		return
+	}
+	if e.regional != nil {
+		e.regional.Close()
 	}
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
@@ -142,6 +163,9 @@ func (m *Meter) SampleReport(now time.Time) *controlv1.LoadReport {
 	}
 	for digest, streamCount := range m.versionCounts {
 		report.Versions = append(report.Versions, &controlv1.VersionLoad{Digest: digest[:], StreamCount: streamCount})
+	}
+	if regional := m.regional.Load(); regional != nil {
+		report.Regional = regional.SampleReport(now)
 	}
 	return report
 }

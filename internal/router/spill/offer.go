@@ -33,15 +33,17 @@ type Offer struct {
 	Start, Resumption, Migration, Idle, LastResort SpareSlots
 	// Queues is empty unless requests may transfer.
 	Queues map[core.Digest]QueueState
-	// Relayed is the versions that only other sites can serve.
+	// Relayed is the versions that only other sites can serve. A value is true if one of them is in Region.
 	Relayed map[core.Digest]bool
 	// IsAboutToStop means that the router will soon withdraw the offer.
 	IsAboutToStop bool
+	// Region is the one whose requests the router accepts.
+	Region core.RegionName
 }
 
 // EncodeCapacity returns the message that carries the offer.
 func (o Offer) EncodeCapacity() *routerv1.Capacity {
-	capacity := &routerv1.Capacity{ClusterVersion: core.LatestClusterVersion, IsAboutToStop: o.IsAboutToStop}
+	capacity := &routerv1.Capacity{ClusterVersion: core.LatestClusterVersion, IsAboutToStop: o.IsAboutToStop, Region: string(o.Region)}
 	for digest, slotCount := range o.Start {
 		capacity.Versions = append(capacity.Versions, &routerv1.VersionCapacity{
 			Digest: digest[:], SpareSlots: slotCount, IdleSlots: o.Idle[digest], LastResortSlots: o.LastResort[digest], Queue: o.Queues[digest].encodeQueue(),
@@ -50,8 +52,11 @@ func (o Offer) EncodeCapacity() *routerv1.Capacity {
 	for digest, slotCount := range o.Resumption {
 		capacity.ResumableVersions = append(capacity.ResumableVersions, &routerv1.VersionCapacity{Digest: digest[:], SpareSlots: slotCount, MigrationSlots: o.Migration[digest]})
 	}
-	for digest := range o.Relayed {
+	for digest, isInRegion := range o.Relayed {
 		capacity.RelayedDigests = append(capacity.RelayedDigests, digest[:])
+		if isInRegion {
+			capacity.RegionalRelayedDigests = append(capacity.RegionalRelayedDigests, digest[:])
+		}
 	}
 	return capacity
 }
@@ -59,7 +64,7 @@ func (o Offer) EncodeCapacity() *routerv1.Capacity {
 // IsSimilar reports whether both offers have the same versions, with counts within a factor of 2.
 func (o Offer) IsSimilar(other Offer) bool {
 	return o.Start.isSimilar(other.Start) && o.Resumption.isSimilar(other.Resumption) && o.Migration.isSimilar(other.Migration) && o.Idle.isSimilar(other.Idle) &&
-		o.LastResort.isSimilar(other.LastResort) && maps.Equal(o.Relayed, other.Relayed) && o.IsAboutToStop == other.IsAboutToStop
+		o.LastResort.isSimilar(other.LastResort) && maps.Equal(o.Relayed, other.Relayed) && o.IsAboutToStop == other.IsAboutToStop && o.Region == other.Region
 }
 
 func (s SpareSlots) isSimilar(other SpareSlots) bool {

@@ -183,8 +183,12 @@ func (p *Path[C]) ListVersions(now time.Time) (digests []core.Digest) {
 	return digests
 }
 
-// CanRelay reports whether the router can pass requests for digest on to a third site.
-func (p *Path[C]) CanRelay(now time.Time, digest core.Digest) bool {
-	isListed := slices.ContainsFunc(p.capacity.GetRelayedDigests(), func(listed []byte) bool { return slices.Equal(listed, digest[:]) })
+// CanRelay reports whether the router can pass requests for digest on to a third site, which must be in its region if isRegional.
+func (p *Path[C]) CanRelay(now time.Time, digest core.Digest, isRegional bool) bool {
+	digests := p.capacity.GetRelayedDigests()
+	if isRegional {
+		digests = p.capacity.GetRegionalRelayedDigests()
+	}
+	isListed := slices.ContainsFunc(digests, func(listed []byte) bool { return slices.Equal(listed, digest[:]) })
 	return isListed && p.takesRequests(now)
 }

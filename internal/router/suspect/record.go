@@ -32,6 +32,8 @@ type record struct {
 	isStalled    bool
 	requestID    string
 	refusalCount uint64
+	// region is that of any update that had one. No other region learns of the record.
+	region string
 	// senders is SuspectUpdate.senders of the latest copy that ran.
 	senders []uint64
 }

@@ -12,6 +12,7 @@
 package suspect
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -63,14 +64,20 @@ type tombstone struct {
 	crashID uint64
 }
 
+// retractedCrash is the value of a tombstone.
+type retractedCrash struct {
+	// wasQuarantined means that the crash was part of a quarantine, which other routers may still hold.
+	wasQuarantined bool
+	region         string
+}
+
 // Table is safe for concurrent use.
 type Table struct {
 	mutex sync.Mutex
 	// successes is a direct-mapped cache of the requests that engines have completed.
-	successes [successLimit]success
-	records   *simplelru.LRU[Fingerprint, *record]
-	// A value of tombstones is true if that crash was part of a quarantine, which other routers may still hold.
-	tombstones *simplelru.LRU[tombstone, bool]
+	successes  [successLimit]success
+	records    *simplelru.LRU[Fingerprint, *record]
+	tombstones *simplelru.LRU[tombstone, retractedCrash]
 	// recentQuarantines includes every record that was quarantined within SenderWindow.
 	recentQuarantines []*record
 	requests          requestCounts
@@ -80,7 +87,7 @@ type Table struct {
 // NewTable returns an empty Table.
 func NewTable() *Table {
 	records, _ := simplelru.NewLRU[Fingerprint, *record](recordLimit, nil) // Only a size below 1 is an error.
-	tombstones, _ := simplelru.NewLRU[tombstone, bool](recordLimit, nil)
+	tombstones, _ := simplelru.NewLRU[tombstone, retractedCrash](recordLimit, nil)
 	return &Table{records: records, tombstones: tombstones}
 }
 
@@ -161,7 +168,7 @@ func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) (retraction
 	key := tombstone{request, update.GetCrashId()}
 	switch found := t.findRecordLocked(request, now); {
 	case kind == workerv1.SuspectUpdate_KIND_CRASHED && t.tombstones.Contains(key):
-		return key.encodeRetraction()
+		return key.encodeRetraction(update.GetRegion())
 	case isStall && t.tombstones.Contains(key), kind == workerv1.SuspectUpdate_KIND_STALLED && t.isExcusedLocked(request, key.crashID):
 	case kind == workerv1.SuspectUpdate_KIND_HUNG && t.isExcusedLocked(request, key.crashID):
 		t.useExcuseLocked(request, key.crashID)
@@ -172,6 +179,7 @@ func (t *Table) Apply(update *workerv1.SuspectUpdate, now time.Time) (retraction
 		t.retractLocked(key, found)
 	case found == nil:
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_STARTED:
+		found.region = cmp.Or(found.region, update.GetRegion())
 		found.recordClaim(update.GetClaimId(), now)
 		found.recordSenders(update.GetSenders())
 	case kind == workerv1.SuspectUpdate_KIND_TRIAL_ENDED:
@@ -193,6 +201,7 @@ func (t *Table) recordFailureLocked(found *record, update *workerv1.SuspectUpdat
 		}
 		t.records.Add(Fingerprint(update.GetFingerprint()), found)
 	}
+	found.region = cmp.Or(found.region, update.GetRegion())
 	found.recordSenders(update.GetSenders())
 	known := found.findFailure(update.GetCrashId())
 	if found.isQuarantined() || known == nil && !isFirst && update.GetWasStreaming() {
@@ -238,16 +247,17 @@ func (t *Table) clearOtherSuspectsLocked(cause *record) {
 
 // retractLocked requires that found is the record for key, or nil.
 func (t *Table) retractLocked(key tombstone, found *record) {
-	wasQuarantined, _ := t.tombstones.Peek(key)
-	t.tombstones.Add(key, wasQuarantined || found != nil && found.isQuarantined())
+	retracted, _ := t.tombstones.Peek(key)
 	if found != nil {
+		retracted = retractedCrash{retracted.wasQuarantined || found.isQuarantined(), cmp.Or(retracted.region, found.region)}
 		found.failures = slices.DeleteFunc(found.failures, func(listed failure) bool { return listed.crashID == key.crashID })
 	}
+	t.tombstones.Add(key, retracted)
 }
 
 func (t *Table) clearLocked(request Fingerprint, found *record) {
 	for _, listed := range found.failures {
-		t.tombstones.Add(tombstone{request, listed.crashID}, found.isQuarantined())
+		t.tombstones.Add(tombstone{request, listed.crashID}, retractedCrash{found.isQuarantined(), found.region})
 	}
 	found.failures = nil
 	t.records.Remove(request)
@@ -262,8 +272,13 @@ func (t *Table) Clear(request Fingerprint) {
 	}
 }
 
-func (k tombstone) encodeRetraction() *workerv1.SuspectUpdate {
-	return &workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_RECOVERED, Fingerprint: uint64(k.request), CrashId: k.crashID}
+func (k tombstone) encodeRetraction(region string) *workerv1.SuspectUpdate {
+	return &workerv1.SuspectUpdate{Kind: workerv1.SuspectUpdate_KIND_RECOVERED, Fingerprint: uint64(k.request), CrashId: k.crashID, Region: region}
+}
+
+// ListUpdates returns ListRetractions and ListQuarantined, for a router that has restarted or was cut off.
+func (t *Table) ListUpdates(now time.Time) *workerv1.SuspectUpdates {
+	return &workerv1.SuspectUpdates{Updates: append(t.ListRetractions(), t.ListQuarantined(now)...)}
 }
 
 // ListRetractions returns the updates that end, in another Table, the quarantines that have ended in this one.
@@ -271,8 +286,8 @@ func (t *Table) ListRetractions() (updates []*workerv1.SuspectUpdate) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, key := range t.tombstones.Keys() {
-		if wasQuarantined, _ := t.tombstones.Peek(key); wasQuarantined {
-			updates = append(updates, key.encodeRetraction())
+		if retracted, _ := t.tombstones.Peek(key); retracted.wasQuarantined {
+			updates = append(updates, key.encodeRetraction(retracted.region))
 		}
 	}
 	return updates
@@ -311,7 +326,7 @@ func (t *Table) ListQuarantined(now time.Time) (updates []*workerv1.SuspectUpdat
 			if listed.isConfirmed {
 				updates = append(updates, &workerv1.SuspectUpdate{
 					Kind: workerv1.SuspectUpdate_KIND_CRASHED, Fingerprint: uint64(request), CrashId: listed.crashID, RequestId: found.requestID, Senders: found.senders,
-					AgeSeconds: uint32((RecordLifetime - listed.expiresAt.Sub(now)).Seconds()),
+					AgeSeconds: uint32((RecordLifetime - listed.expiresAt.Sub(now)).Seconds()), Region: found.region,
 				})
 			}
 		}

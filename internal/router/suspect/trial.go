@@ -38,6 +38,7 @@ type Trial struct {
 	publish     Publisher
 	requestHash core.RequestHash
 	requestID   string
+	region      string
 	senders     senders
 	// isCounted means that the request is part of its senders' shares.
 	isCounted bool
@@ -60,7 +61,7 @@ type Trial struct {
 func NewTrial(table *Table, publish Publisher, request *workerv1.Request) Trial {
 	return Trial{
 		table: table, publish: publish, requestHash: core.HashRequest(int32(request.GetEndpoint()), request.GetBody()),
-		requestID: request.GetRequestId(), senders: newSenders(request),
+		requestID: request.GetRequestId(), region: request.GetRegion(), senders: newSenders(request),
 	}
 }
 
@@ -214,7 +215,7 @@ func (t *Trial) clearSuspicion(progress Progress) {
 }
 
 func (t *Trial) applyUpdate(update *workerv1.SuspectUpdate, fingerprint Fingerprint, now time.Time) (roundTrip time.Duration) {
-	update.Fingerprint, update.RequestId = uint64(fingerprint), t.requestID
+	update.Fingerprint, update.RequestId, update.Region = uint64(fingerprint), t.requestID, t.region
 	if retraction := t.table.Apply(update, now); retraction != nil {
 		return 0
 	}

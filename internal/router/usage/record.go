@@ -34,6 +34,9 @@ func appendRecord(line []byte, request *Request, router pki.Identity) []byte {
 	line = appendField(line, "queue_seconds", true, request.QueueDuration, appendSeconds)
 	line = appendField(line, "first_token_seconds", !request.FirstTokenAt.IsZero(), request.FirstTokenAt.Sub(request.ReceivedAt), appendSeconds)
 	line = appendField(line, "duration_seconds", true, request.EndedAt.Sub(request.ReceivedAt), appendSeconds)
+	line = appendField(line, "region", request.Region != "", request.Region, appendText)
+	line = appendField(line, "trace_id", request.TraceID != "", request.TraceID, appendText)
+	line = request.Attempts.appendFields(line, router.Site, request.ReceivedAt)
 	return append(line, "}\n"...)
 }
 

@@ -25,9 +25,13 @@ const CodeSuccess = "ok"
 // Request describes a request that has ended.
 type Request struct {
 	ID string
+	// TraceID is empty without a valid traceparent header.
+	TraceID string
 	// KeyName is empty without a valid key.
 	KeyName  string
 	Priority core.Priority
+	Region   core.RegionName
+	Attempts AttemptLog
 	// Client is zero without a client ID.
 	Client apikey.Pseudonym
 	// Epoch, Version, Site and Worker are zero unless an engine has answered.

@@ -56,6 +56,8 @@ type Key struct {
 	Suspect suspect.Fingerprint
 	// KeyHash is set with Digest for Memory.
 	KeyHash uint64
+	// IsRegional is set with Digest if the request cannot leave the router's region.
+	IsRegional bool
 }
 
 // Position says where and until when a request waits.
@@ -160,27 +162,43 @@ func (q *Queue[Item]) FindFirst(key Key) (item Item) {
 	return item
 }
 
-// HasPredecessor reports whether another request gets the next slot before entry, which is or would be at position.
+// HasPredecessor reports whether another request gets every slot that entry could use before it. entry is or would be at position.
 func (q *Queue[Item]) HasPredecessor(entry *Entry[Item], position Position) bool {
+	return q.hasPredecessor(entry, position, false) || position.Key.IsRegional && q.hasPredecessor(entry, position, true)
+}
+
+// HasRegionalPredecessor reports whether a regional request gets the region's next slot before entry, which can still use those of other regions.
+func (q *Queue[Item]) HasRegionalPredecessor(entry *Entry[Item], position Position) bool {
+	return !position.Key.IsRegional && q.hasPredecessor(entry, position, true)
+}
+
+// hasPredecessor searches the lists with isRegional. Of two requests with one StartedAt, a regional one is first.
+func (q *Queue[Item]) hasPredecessor(entry *Entry[Item], position Position, isRegional bool) bool {
 	if len(q.lists) == 0 {
 		return false
 	}
-	rank := slices.Index(slotClasses, Key{Reason: position.Key.Reason, Priority: position.Key.Priority})
-	if rank > 0 && q.hasList(position.Key.Digest, slotClasses[:rank]) {
+	key := position.Key
+	key.IsRegional = isRegional
+	rank := slices.Index(slotClasses, Key{Reason: key.Reason, Priority: key.Priority})
+	if rank > 0 && q.hasList(key.Digest, isRegional, slotClasses[:rank]) {
 		return true
 	}
-	first := q.findFirstEntry(position.Key)
-	return first != nil && first != entry && !first.position.StartedAt.After(position.StartedAt)
+	first := q.findFirstEntry(key)
+	if first == nil || first == entry {
+		return false
+	}
+	order := first.position.StartedAt.Compare(position.StartedAt)
+	return order < 0 || order == 0 && (isRegional || !position.Key.IsRegional)
 }
 
 // IsSlotAwaited reports whether any request above low priority waits for a free slot for digest.
 func (q *Queue[Item]) IsSlotAwaited(digest core.Digest) bool {
-	return q.hasList(digest, slotClasses[:firstLowClassIndex])
+	return q.hasList(digest, false, slotClasses[:firstLowClassIndex]) || q.hasList(digest, true, slotClasses[:firstLowClassIndex])
 }
 
-func (q *Queue[Item]) hasList(digest core.Digest, classes []Key) bool {
+func (q *Queue[Item]) hasList(digest core.Digest, isRegional bool, classes []Key) bool {
 	return slices.ContainsFunc(classes, func(class Key) bool {
-		class.Digest = digest
+		class.Digest, class.IsRegional = digest, isRegional
 		return q.lists[class] != nil
 	})
 }
@@ -212,28 +230,34 @@ func (q *Queue[Item]) ListExpired(now time.Time) (expired []Item) {
 // GetLongestWait returns the age of the oldest request above low priority that waits for a slot for digest, or 0.
 func (q *Queue[Item]) GetLongestWait(digest core.Digest, now time.Time) (longest time.Duration) {
 	for _, class := range slotClasses[:firstLowClassIndex] {
-		class.Digest = digest
-		if first := q.findFirstEntry(class); first != nil {
-			longest = max(longest, now.Sub(first.position.StartedAt))
+		for _, isRegional := range []bool{false, true} {
+			class.Digest, class.IsRegional = digest, isRegional
+			if first := q.findFirstEntry(class); first != nil {
+				longest = max(longest, now.Sub(first.position.StartedAt))
+			}
 		}
 	}
 	return longest
 }
 
 // CountAboveLowPriority returns the part of CountEntries that a rollout must carry.
-func (q *Queue[Item]) CountAboveLowPriority() (entryCount int) {
-	for key, entries := range q.lists {
-		if key.Priority != core.PriorityLow {
-			entryCount += entries.Len()
-		}
-	}
-	return entryCount
+func (q *Queue[Item]) CountAboveLowPriority() int {
+	return q.countMatches(func(key Key) bool { return key.Priority != core.PriorityLow })
+}
+
+// CountRegionalAboveLowPriority returns the part of CountAboveLowPriority that waits for a slot of the router's region.
+func (q *Queue[Item]) CountRegionalAboveLowPriority() int {
+	return q.countMatches(func(key Key) bool { return key.Priority != core.PriorityLow && key.IsRegional })
 }
 
 // CountEntries returns the number of waiting requests.
-func (q *Queue[Item]) CountEntries() (entryCount int) {
-	for _, entries := range q.lists {
-		entryCount += entries.Len()
+func (q *Queue[Item]) CountEntries() int { return q.countMatches(func(Key) bool { return true }) }
+
+func (q *Queue[Item]) countMatches(matches func(Key) bool) (entryCount int) {
+	for key, entries := range q.lists {
+		if matches(key) {
+			entryCount += entries.Len()
+		}
 	}
 	return entryCount
 }
