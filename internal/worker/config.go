@@ -54,8 +54,11 @@ type Config struct {
 	ScrubInterval time.Duration `yaml:"scrub_interval"`
 	// ShutdownTimeout bounds the wait for open streams at a graceful shutdown.
 	ShutdownTimeout time.Duration `yaml:"shutdown_timeout"`
-	Engine          EngineConfig  `yaml:"engine"`
-	Relay           relay.Config  `yaml:"relay"`
+	// LogsRequests logs the ID of each request that arrives, so that residency can be audited without trusting the routers. It is off
+	// because it costs a log line for each request. The lab turns it on in a fleet with regions (journal/regions.md).
+	LogsRequests bool         `yaml:"log_requests"`
+	Engine       EngineConfig `yaml:"engine"`
+	Relay        relay.Config `yaml:"relay"`
 }
 
 // EngineConfig selects and configures the engine.

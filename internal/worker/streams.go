@@ -51,9 +51,10 @@ type streamTable struct {
 	prompts     *promptload.Tracker
 	memory      *memorybudget.Budget
 	// changed is notified when shutdown begins, and when an instance that awaits it becomes idle.
-	changed wakeup.Signal
-	metrics *metrics
-	logger  *slog.Logger
+	changed      wakeup.Signal
+	metrics      *metrics
+	logger       *slog.Logger
+	logsRequests bool
 
 	mutex     sync.Mutex
 	instances map[core.Digest]*loadedInstance
@@ -76,7 +77,7 @@ type streamTable struct {
 
 func newStreamTable(config Config, publishLoad func(int, int), changed wakeup.Signal, metrics *metrics, logger *slog.Logger) *streamTable {
 	return &streamTable{
-		slotCount: config.SlotCount, memory: memorybudget.New(config.RequestMemory), publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger,
+		slotCount: config.SlotCount, memory: memorybudget.New(config.RequestMemory), publishLoad: publishLoad, changed: changed, metrics: metrics, logger: logger, logsRequests: config.LogsRequests,
 		instances: map[core.Digest]*loadedInstance{}, open: map[streamKey]*stream{}, publishSuspects: func(*workerv1.SuspectUpdates) {},
 		publishPace: func(*workerv1.Pace) {}, prompts: promptload.NewTracker(),
 		slotDivision: slotDivision{ledger: slotcredit.NewLedger[*streamlink.Session](config.SlotCount)},
@@ -136,6 +137,9 @@ func (t *streamTable) removeInstanceLocked(digest core.Digest, end *workerv1.End
 
 // startStream refuses request if routerError, a reason to serve none of its router's, is not nil.
 func (t *streamTable) startStream(key streamKey, request *workerv1.Request, routerError error) {
+	if t.logsRequests {
+		t.logger.Info("request record", "request_id", request.GetRequestId())
+	}
 	pending := &admission{streamKey: key, request: request, candidate: newCrashCandidate(request), memory: t.memory.NewReservation(request.KeyHash, core.Priority(request.Priority))}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

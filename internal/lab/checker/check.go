@@ -21,7 +21,9 @@ type Facts struct {
 	// Workers lists the registered workers. Members of other roles are ignored.
 	Workers       []core.Member  `yaml:"-"`
 	WorkerRecords []WorkerRecord `yaml:"-"`
-	Commits       []Commit       `yaml:"commits"`
+	// Routers give each site its region.
+	Routers []core.Member `yaml:"-"`
+	Commits []Commit      `yaml:"commits"`
 	// FinalEpochs is the control group's epoch history at the end of the run.
 	FinalEpochs map[core.Epoch]core.VersionName `yaml:"final_epochs"`
 	LeaseTTL    time.Duration                   `yaml:"lease_ttl"`
@@ -89,6 +91,7 @@ func Check(evidence *Evidence, facts Facts) Violations {
 	for _, site := range slices.Sorted(maps.Keys(evidence.Seconds)) {
 		run.checkStalls(site)
 	}
+	run.checkResidency()
 	return run.violations
 }
 

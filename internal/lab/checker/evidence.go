@@ -35,6 +35,8 @@ type Evidence struct {
 	ResponseCount int `json:"response_count"`
 	// TokenCount counts the tokens that were recomputed.
 	TokenCount int `json:"token_count"`
+	// RegionalResponseCounts has the part of ResponseCount that was restricted to each region.
+	RegionalResponseCounts map[core.RegionName]int `json:"regional_response_counts,omitzero"`
 	// Violations holds those that a single record proves.
 	Violations Violations                    `json:"violations"`
 	Epochs     map[core.Epoch]*EpochEvidence `json:"epochs"`
@@ -94,6 +96,9 @@ func (e *Evidence) Observe(source Source, record *history.Record) {
 	if isAdmitted(record) {
 		second.LastSentAt, second.FirstByteAt = record.SentAt, record.FirstByteAt
 		e.ResponseCount++
+		if record.Region != "" {
+			e.addRegionalResponses(record.Region, 1)
+		}
 		if !source.SkipTokenCheck {
 			e.TokenCount += record.CountTokens()
 		}
@@ -110,6 +115,9 @@ func (e *Evidence) Merge(other *Evidence) {
 	e.ResponseCount += other.ResponseCount
 	e.TokenCount += other.TokenCount
 	e.Violations.merge(other.Violations)
+	for region, responseCount := range other.RegionalResponseCounts {
+		e.addRegionalResponses(region, responseCount)
+	}
 	for epoch, added := range other.Epochs {
 		e.ensureEpoch(epoch).merge(added)
 	}
@@ -118,6 +126,13 @@ func (e *Evidence) Merge(other *Evidence) {
 			e.mergeSecond(site, unixSecond, added)
 		}
 	}
+}
+
+func (e *Evidence) addRegionalResponses(region core.RegionName, responseCount int) {
+	if e.RegionalResponseCounts == nil {
+		e.RegionalResponseCounts = map[core.RegionName]int{}
+	}
+	e.RegionalResponseCounts[region] += responseCount
 }
 
 func (e *Evidence) ensureEpoch(epoch core.Epoch) *EpochEvidence {

@@ -25,6 +25,9 @@ const (
 	MalformedResponse  Kind = "malformed_response"
 	StalledRequest     Kind = "stalled_request"
 	ServedWithoutLease Kind = "served_without_lease"
+	// The last two concern residency, which is none of the numbered promises.
+	LeftRegion       Kind = "left_region"
+	UnrecordedRegion Kind = "unrecorded_region"
 )
 
 var promiseNumbers = map[Kind]int{
@@ -35,8 +38,16 @@ var promiseNumbers = map[Kind]int{
 	SilentTruncation: 5, MalformedResponse: 5, StalledRequest: 5, ServedWithoutLease: 5,
 }
 
-// Promise returns the number of the promise that k breaks.
+// Promise returns the number of the promise that k breaks, or 0 for residency.
 func (k Kind) Promise() int { return promiseNumbers[k] }
+
+// DescribePromise names the promise that k breaks.
+func (k Kind) DescribePromise() string {
+	if k.Promise() == 0 {
+		return "residency"
+	}
+	return fmt.Sprint("promise ", k.Promise())
+}
 
 const maxExampleCount = 5
 

@@ -28,18 +28,21 @@ const (
 	WorkerReference WorkerEvent = "reference"
 	WorkerReturned  WorkerEvent = "returned"
 	WorkerStopped   WorkerEvent = "stopped"
+	// WorkerReceived is the arrival of a regional request, and no event of the gate.
+	WorkerReceived WorkerEvent = "received"
 )
 
-// WorkerRecord is one gate record of a worker's log.
+// WorkerRecord is one gate record or request record of a worker's log.
 type WorkerRecord struct {
 	Time      time.Time     `json:"time"`
 	Worker    core.NodeName `json:"-"`
 	Event     WorkerEvent   `json:"event"`
 	Digest    core.Digest   `json:"digest"`
 	SlotCount int           `json:"slots"`
+	RequestID string        `json:"request_id"`
 }
 
-// ReadWorkerRecords extracts the gate records from a worker's JSON log. It skips
+// ReadWorkerRecords extracts the gate records and those of regional requests from a worker's JSON log. It skips
 // other lines, and a last line that is still being written.
 func ReadWorkerRecords(log io.Reader, worker core.NodeName) ([]WorkerRecord, error) {
 	var records []WorkerRecord
@@ -52,14 +55,18 @@ func ReadWorkerRecords(log io.Reader, worker core.NodeName) ([]WorkerRecord, err
 		if err != nil {
 			return nil, fmt.Errorf("read log of worker %s: %w", worker, err)
 		}
-		if !bytes.Contains(line, []byte(`"msg":"gate record"`)) {
+		record := WorkerRecord{Worker: worker}
+		if bytes.Contains(line, []byte(`"msg":"request record"`)) {
+			record.Event = WorkerReceived
+		} else if !bytes.Contains(line, []byte(`"msg":"gate record"`)) {
 			continue
 		}
-		record := WorkerRecord{Worker: worker}
 		if err := json.Unmarshal(line, &record); err != nil {
 			return nil, fmt.Errorf("log of worker %s, line %d: %w", worker, lineNumber, err)
 		}
-		records = append(records, record)
+		if record.Event != WorkerReceived || history.ParseRegionalID(record.RequestID) != "" {
+			records = append(records, record)
+		}
 	}
 }
 
@@ -108,7 +115,7 @@ func newWorkerTimeline(member core.Member, records []WorkerRecord) workerTimelin
 			timeline.referenceIntervals[last].to = min(timeline.referenceIntervals[last].to, at)
 		}
 		switch record.Event {
-		case WorkerReturned:
+		case WorkerReturned, WorkerReceived:
 		case WorkerReference:
 			timeline.referenceIntervals = append(timeline.referenceIntervals, interval{at, math.MaxInt64})
 		case WorkerVerified:

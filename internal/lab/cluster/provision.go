@@ -135,6 +135,9 @@ func BuildSettings(fleetTopology topology.Topology, hostMemoryLimit int64) topol
 	if fleetTopology.LeaseTTL != 0 {
 		settings[core.RoleControl] = yamlfile.Settings{}.With("lease_ttl", fleetTopology.LeaseTTL)
 	}
+	if slices.ContainsFunc(fleetTopology.Sites, func(site topology.Site) bool { return site.Region != "" }) {
+		settings[core.RoleWorker] = settings[core.RoleWorker].With("log_requests", true)
+	}
 	return settings.Merge(fleetTopology.Settings)
 }
 
@@ -145,11 +148,17 @@ func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
 		settings, scheme = settings.Merge(topology.Settings{core.RoleRouter: tls}), "https://"
 	}
 	description := provision.Description{
-		HasClientIDKey: true,
-		Control:        settings[core.RoleControl],
-		Router:         settings[core.RoleRouter],
-		Worker:         settings[core.RoleWorker],
-		Origin:         settings[core.RoleOrigin],
+		HasClientIDKey:  true,
+		HasRegionalKeys: true,
+		Control:         settings[core.RoleControl],
+		Router:          settings[core.RoleRouter],
+		Worker:          settings[core.RoleWorker],
+		Origin:          settings[core.RoleOrigin],
+	}
+	for _, site := range c.topology.Sites {
+		if site.Region != "" {
+			description.Sites = append(description.Sites, provision.Site{Name: site.Name, Region: site.Region})
+		}
 	}
 	for index, node := range plan.nodes {
 		address := plan.getAddress(index, peerPort)

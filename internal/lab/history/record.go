@@ -8,6 +8,7 @@ package history
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -99,14 +100,32 @@ type Request struct {
 	ClientSite core.SiteName `json:"client_site"`
 	Client     ClientID      `json:"client,omitempty"`
 	// Group is empty for the main traffic.
-	Group     string `json:"group,omitempty"`
-	Prompt    Prompt `json:"prompt"`
-	MaxTokens int    `json:"max_tokens"`
+	Group string `json:"group,omitempty"`
+	// Region is that of the request's API key.
+	Region    core.RegionName `json:"region,omitempty"`
+	Prompt    Prompt          `json:"prompt"`
+	MaxTokens int             `json:"max_tokens"`
 	// IsProbe marks the closed-loop one-token requests that go from site to site.
 	IsProbe      bool `json:"probe,omitempty"`
 	IsUnstreamed bool `json:"unstreamed,omitempty"`
 	// IsInvalid marks a request that every engine must reject.
 	IsInvalid bool `json:"invalid,omitempty"`
+}
+
+const regionalIDPrefix = "region/"
+
+// FormatRegionalID returns the X-Request-Id of a request with a Region. A worker's log thus shows what its client required.
+func (r *Request) FormatRegionalID() string {
+	return fmt.Sprintf("%s%s/%d", regionalIDPrefix, r.Region, r.ID)
+}
+
+// ParseRegionalID returns the region in a result of FormatRegionalID, or the empty name for any other ID.
+func ParseRegionalID(requestID string) core.RegionName {
+	rest, isRegional := strings.CutPrefix(requestID, regionalIDPrefix)
+	if region, _, hasID := strings.Cut(rest, "/"); isRegional && hasID {
+		return core.RegionName(region)
+	}
+	return ""
 }
 
 // Record is one attempt of one request.

@@ -137,6 +137,9 @@ func (g *Generator) sampleRequest(random *rand.Rand, mix requestMix, home *site,
 	if hasClientID {
 		sampled.Client = history.ClientID(1 + g.clientWeights.sampleIndex(random))
 	}
+	if g.config.RegionalFraction > 0 && random.Float64() < g.config.RegionalFraction {
+		sampled.Region = sampled.site.region
+	}
 	if !class.IsUnstreamed {
 		sampled.firstTokenTimeout = g.config.Clients.FirstTokenTimeout
 	}

@@ -22,7 +22,7 @@ const (
 	maxDistinctCount   = 1000
 )
 
-// Config describes traffic. docs/load-and-check.md documents each key.
+// Config describes traffic. docs/configuration/traffic.yaml documents each key.
 type Config struct {
 	// Seed fixes arrivals, prompts and lengths. 0 draws a new seed for each run.
 	Seed uint64 `yaml:"seed"`
@@ -38,7 +38,9 @@ type Config struct {
 	// Conversations is each site's population of conversations.
 	Conversations Population `yaml:"conversations"`
 	ClientIDs     ClientIDs  `yaml:"client_ids"`
-	Groups        []Group    `yaml:"groups"`
+	// RegionalFraction of the main traffic to a site with a region uses that region's API key, and is retried only there.
+	RegionalFraction float64 `yaml:"regional_fraction"`
+	Groups           []Group `yaml:"groups"`
 	// HasSystemPrompt starts every chat request with history.SystemPrompt.
 	HasSystemPrompt bool `yaml:"system_prompt"`
 	// InvalidRate is the requests/s of one more client, whose requests engines reject.
@@ -179,6 +181,7 @@ func (c Config) Validate() error {
 		c.ClientIDs.validate("client_ids"),
 		core.CheckRange("client_ids.fraction", c.ClientIDs.Fraction, 0, 1),
 		core.CheckRange("client_ids.plain_key_fraction", c.ClientIDs.PlainKeyFraction, 0, 1),
+		core.CheckRange("regional_fraction", c.RegionalFraction, 0, 1),
 		core.CheckRange("invalid_rate", c.InvalidRate, 0, maxRate),
 		core.CheckRange("probes", c.ProbeCount, 0, 10_000),
 		core.CheckRange("drain_timeout", c.DrainTimeout, 0, maxDuration),

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"unicode"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/lab/history"
 )
 
@@ -34,13 +35,15 @@ type requestEncoder struct {
 	apiKey, clientIDAPIKey string
 	plainKeyFraction       float64
 	groupKeys              map[string]string
+	regionalKeys           map[core.RegionName]string
 	// bodies maps the bodyKey of each distinct body to a function that returns it.
 	bodies    *sync.Map
 	modelJSON []byte
 }
 
 func newRequestEncoder(target Target, plainKeyFraction float64) (requestEncoder, error) {
-	if strings.ContainsFunc(target.APIKey+target.ClientIDAPIKey+strings.Join(slices.Collect(maps.Values(target.GroupKeys)), ""), unicode.IsControl) {
+	secrets := slices.AppendSeq(slices.AppendSeq([]string{target.APIKey, target.ClientIDAPIKey}, maps.Values(target.GroupKeys)), maps.Values(target.RegionalKeys))
+	if strings.ContainsFunc(strings.Join(secrets, ""), unicode.IsControl) {
 		return requestEncoder{}, errors.New("the API key contains a control character")
 	}
 	modelJSON, err := json.Marshal(cmp.Or(target.Model, DefaultModelName))
@@ -49,7 +52,7 @@ func newRequestEncoder(target Target, plainKeyFraction float64) (requestEncoder,
 	}
 	return requestEncoder{
 		apiKey: target.APIKey, clientIDAPIKey: target.ClientIDAPIKey, plainKeyFraction: plainKeyFraction, modelJSON: modelJSON,
-		groupKeys: target.GroupKeys, bodies: &sync.Map{},
+		groupKeys: target.GroupKeys, regionalKeys: target.RegionalKeys, bodies: &sync.Map{},
 	}, nil
 }
 
@@ -70,7 +73,10 @@ func (e requestEncoder) encodeRequest(next *request) encodedRequest {
 		}
 		encoded.headers = append(encoded.headers, [2]string{"Gulmora-Client-Id", described.Client.FormatHeader()})
 	}
-	apiKey = cmp.Or(e.groupKeys[described.Group], apiKey)
+	if described.Region != "" {
+		encoded.headers = append(encoded.headers, [2]string{"X-Request-Id", described.FormatRegionalID()})
+	}
+	apiKey = cmp.Or(e.groupKeys[described.Group], e.regionalKeys[described.Region], apiKey)
 	encoded.headers = append(encoded.headers, [2]string{"Authorization", "Bearer " + apiKey}, [2]string{"Content-Type", "application/json"})
 	if class.IsCompressed {
 		encoded.headers = append(encoded.headers, [2]string{"Content-Encoding", "gzip"})

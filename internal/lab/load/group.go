@@ -85,7 +85,7 @@ func (g *Generator) runGroup(ctx context.Context, group Group, start func(*reque
 	fixedSite, _ := g.sites.find(group.Site)
 	g.runArrivals(ctx, random, getRate, func(scheduledAt history.Time) {
 		next := g.sampleRequest(random, mix, cmp.Or(fixedSite, g.sites[random.IntN(len(g.sites))]), scheduledAt)
-		next.Group, next.behavior = group.Name, group.Behavior
+		next.Group, next.behavior, next.Region = group.Name, group.Behavior, ""
 		start(next)
 	})
 }

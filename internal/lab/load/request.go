@@ -44,7 +44,7 @@ func (g *Generator) sendRequest(ctx context.Context, next *request, save func(*h
 	clients := &g.config.Clients
 	ingress := next.site
 	if !next.IsProbe && ingress.isWithdrawn() {
-		ingress = g.sites.selectAlternative([]*site{ingress}, clients.Failover[ingress.name])
+		ingress = g.sites.selectRegion(next.Region).selectAlternative([]*site{ingress}, clients.Failover[ingress.name])
 	}
 	var failedSites []*site
 	for attemptIndex := 0; ; attemptIndex++ {
@@ -59,7 +59,7 @@ func (g *Generator) sendRequest(ctx context.Context, next *request, save func(*h
 			return record.Outcome
 		}
 		failedSites = append(failedSites, ingress)
-		ingress = g.sites.selectAlternative(failedSites, clients.Failover[ingress.name])
+		ingress = g.sites.selectRegion(next.Region).selectAlternative(failedSites, clients.Failover[ingress.name])
 	}
 }
 

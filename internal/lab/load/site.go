@@ -13,6 +13,7 @@ import (
 // site is the clients' view of one site.
 type site struct {
 	name       core.SiteName
+	region     core.RegionName
 	index      int
 	routers    []*endpoint
 	baseRate   float64
@@ -63,11 +64,16 @@ func newSiteList(config Config, target Target) (siteList, error) {
 		parsed.name = router.Name
 		owner, err := sites.find(router.Site)
 		if err != nil {
-			owner = &site{name: router.Site, index: len(sites)}
+			owner = &site{name: router.Site, region: router.Region, index: len(sites)}
 			owner.rateFactor.Store(new(1.0))
 			sites = append(sites, owner)
 		}
 		owner.routers = append(owner.routers, parsed)
+	}
+	if config.RegionalFraction > 0 {
+		if err := sites.checkRegionalKeys(target); err != nil {
+			return nil, fmt.Errorf("regional_fraction is %v, but %w", config.RegionalFraction, err)
+		}
 	}
 	for _, name := range config.listSites() {
 		if _, err := sites.find(name); err != nil {
@@ -82,6 +88,25 @@ func newSiteList(config Config, target Target) (siteList, error) {
 		home.baseRate = rate
 	}
 	return sites, nil
+}
+
+func (l siteList) checkRegionalKeys(target Target) error {
+	hasRegion := false
+	for _, listed := range l {
+		if listed.region != "" && target.RegionalKeys[listed.region] == "" {
+			return fmt.Errorf("regional_api_keys in the cluster file has no key for region %s", listed.region)
+		}
+		hasRegion = hasRegion || listed.region != ""
+	}
+	if !hasRegion {
+		return errors.New("no site has a region")
+	}
+	return nil
+}
+
+// selectRegion returns the sites that accept a key of region.
+func (l siteList) selectRegion(region core.RegionName) siteList {
+	return slices.DeleteFunc(slices.Clone(l), func(candidate *site) bool { return !region.Permits(candidate.region) })
 }
 
 func (l siteList) find(name core.SiteName) (*site, error) {

@@ -16,9 +16,10 @@ const DefaultModelName = "gulmora"
 // Router is one client address of a site.
 type Router struct {
 	// Name is optional. A report has figures for each named router.
-	Name core.NodeName
-	Site core.SiteName
-	URL  string
+	Name   core.NodeName
+	Site   core.SiteName
+	Region core.RegionName
+	URL    string
 }
 
 // Target is the cluster under load.
@@ -28,7 +29,9 @@ type Target struct {
 	ClientIDAPIKey string
 	// GroupKeys maps the name of a Group to the key that replaces both.
 	GroupKeys map[string]string
-	Routers   []Router
+	// RegionalKeys has a key that was created with --region for each region.
+	RegionalKeys map[core.RegionName]string
+	Routers      []Router
 	// TLS applies to https URLs; nil uses the system's roots.
 	TLS *tls.Config
 	// Model is the served model's name; empty means DefaultModelName.
@@ -37,9 +40,9 @@ type Target struct {
 
 // NewTarget returns the routers and the API key of a cluster file.
 func NewTarget(file *clusterfile.File) Target {
-	target := Target{APIKey: file.APIKey, ClientIDAPIKey: file.ClientIDAPIKey}
+	target := Target{APIKey: file.APIKey, ClientIDAPIKey: file.ClientIDAPIKey, RegionalKeys: file.RegionalAPIKeys}
 	for _, router := range file.NodesWithRole(core.RoleRouter) {
-		target.Routers = append(target.Routers, Router{Name: router.Name, Site: router.Site, URL: router.URL})
+		target.Routers = append(target.Routers, Router{Name: router.Name, Site: router.Site, Region: router.Region, URL: router.URL})
 	}
 	return target
 }

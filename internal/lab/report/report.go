@@ -62,12 +62,14 @@ type Report struct {
 
 // Coverage says how much evidence the verdict rests on.
 type Coverage struct {
-	HistoryCount     int     `json:"histories"`
-	ResponseCount    int     `json:"responses"`
-	TokenCount       int     `json:"tokens"`
-	CommitCount      int     `json:"commits"`
-	IsolationCount   int     `json:"isolations"`
-	ClockUncertainty Seconds `json:"clock_uncertainty_seconds"`
+	HistoryCount   int `json:"histories"`
+	ResponseCount  int `json:"responses"`
+	TokenCount     int `json:"tokens"`
+	CommitCount    int `json:"commits"`
+	IsolationCount int `json:"isolations"`
+	// RegionalRecordCount is the arrivals of regional requests in the workers' logs.
+	RegionalRecordCount int     `json:"regional_records,omitempty"`
+	ClockUncertainty    Seconds `json:"clock_uncertainty_seconds"`
 }
 
 // Build checks every response of input's histories and computes the figures.
@@ -88,7 +90,7 @@ func Build(ctx context.Context, input Input) (*Report, error) {
 		Checked: Coverage{
 			HistoryCount: len(merged.HistoryIDs), ResponseCount: merged.Evidence.ResponseCount, TokenCount: merged.Evidence.TokenCount,
 			CommitCount: len(input.Facts.Commits), IsolationCount: merged.Evidence.CountObservedIntervals(input.Facts.Isolations),
-			ClockUncertainty: toSeconds(input.Facts.ClockUncertainty),
+			ClockUncertainty: toSeconds(input.Facts.ClockUncertainty), RegionalRecordCount: input.Facts.CountRegionalRecords(),
 		},
 		Violations:      checker.Check(merged.Evidence, input.Facts),
 		Expectations:    slices.Clone(input.Expectations),
@@ -152,7 +154,7 @@ func (r *Report) Err() error {
 		problems = append(problems, errors.New("no request was admitted, so no response could be checked"))
 	}
 	for _, kind := range r.Violations.ListKinds() {
-		problems = append(problems, fmt.Errorf("promise %d is broken: %s (count %d)", kind.Promise(), kind, r.Violations[kind].Count))
+		problems = append(problems, fmt.Errorf("%s is broken: %s (count %d)", kind.DescribePromise(), kind, r.Violations[kind].Count))
 	}
 	for _, result := range r.Expectations {
 		if !result.IsMet {

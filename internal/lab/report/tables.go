@@ -62,6 +62,9 @@ func (r *Report) describeCoverage() string {
 	checked := r.Checked
 	text := fmt.Sprintf("Checked: responses %d, recomputed tokens %d, commits %d, site isolations %d",
 		checked.ResponseCount, checked.TokenCount, checked.CommitCount, checked.IsolationCount)
+	if checked.RegionalRecordCount > 0 {
+		text += fmt.Sprintf(", workers' records of regional requests %d", checked.RegionalRecordCount)
+	}
 	if checked.HistoryCount > 1 {
 		text += fmt.Sprintf("; epoch order across %d histories with a clock uncertainty of %v", checked.HistoryCount, checked.ClockUncertainty)
 	}
@@ -234,7 +237,7 @@ func (r *Report) buildViolationTable() table {
 	section := newTable("Violations", "PROMISE", "KIND", "COUNT", "EXAMPLE")
 	for _, kind := range r.Violations.ListKinds() {
 		for _, example := range r.Violations[kind].Examples {
-			section.addRow(kind.Promise(), kind, r.Violations[kind].Count, example)
+			section.addRow(strings.TrimPrefix(kind.DescribePromise(), "promise "), kind, r.Violations[kind].Count, example)
 		}
 	}
 	return section

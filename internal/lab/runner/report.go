@@ -173,7 +173,7 @@ func (r *run) collectFacts(ctx context.Context) (facts checker.Facts, err error)
 
 // DescribeFaults returns the facts that follow from the fleet and the injected faults. config is that of a control node.
 func DescribeFaults(plan scenario.Scenario, file *clusterfile.File, config launch.Config, faults []*FaultRecord) checker.Facts {
-	facts := checker.Facts{Workers: file.MembersWithRole(core.RoleWorker), Outages: listOutages(faults), LeaseTTL: config.Control.LeaseTTL}
+	facts := checker.Facts{Workers: file.MembersWithRole(core.RoleWorker), Routers: file.MembersWithRole(core.RoleRouter), Outages: listOutages(faults), LeaseTTL: config.Control.LeaseTTL}
 	if !slices.ContainsFunc(plan.Timeline, mayChangeMembership) {
 		sources := leaseSources{file.NodesWithRole(core.RoleControl), file.NodesWithRole(core.RoleRouter), config.Control.ExtensionLimit}
 		facts.Isolations = listIsolations(faults, plan.Topology.SiteNames(), sources)

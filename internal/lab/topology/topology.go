@@ -47,10 +47,12 @@ type Topology struct {
 
 // Site is one site. Fields left at their zero value take the topology's default.
 type Site struct {
-	Name        core.SiteName `yaml:"name"`
-	WorkerCount int           `yaml:"workers,omitempty"`
-	RouterCount int           `yaml:"routers,omitempty"`
-	SlotCount   int           `yaml:"slots,omitempty"`
+	Name core.SiteName `yaml:"name"`
+	// Region gives the lab an API key that only the sites with this region serve.
+	Region      core.RegionName `yaml:"region,omitempty"`
+	WorkerCount int             `yaml:"workers,omitempty"`
+	RouterCount int             `yaml:"routers,omitempty"`
+	SlotCount   int             `yaml:"slots,omitempty"`
 	// WorkerSlots lists the slots of each worker, replacing WorkerCount and SlotCount.
 	WorkerSlots []int `yaml:"worker_slots,omitempty"`
 	// Bandwidth caps the site's total wide-area traffic in each direction.
