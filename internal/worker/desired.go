@@ -56,6 +56,10 @@ func (d *desiredState) getDivergence() error {
 func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if received == d.latest {
+		d.divergence = nil
+		return nil
+	}
 	switch err := controlapi.CheckContinuity(controlapi.GetPosition(d.getRecord(), d.latest), received); {
 	case errors.Is(err, controlapi.ErrOlderState):
 		return nil

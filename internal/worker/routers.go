@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -10,8 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gulmora/gulmora/internal/controlapi/registrydelta"
-	"github.com/gulmora/gulmora/internal/controlapi/workerview"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
@@ -149,6 +146,7 @@ type linkServer struct {
 	routers *routerSet
 	streams *streamTable
 	desired *desiredState
+	decoder stateDecoder
 	logger  *slog.Logger
 }
 
@@ -190,13 +188,8 @@ func (h *linkHandler) HandleSuspects(updates *workerv1.SuspectUpdates) {
 }
 
 func (h *linkHandler) HandleState(encoded []byte) error {
-	received := &controlv1.DesiredState{}
-	if err := proto.Unmarshal(encoded, received); err != nil {
-		return fmt.Errorf("decode desired state: %w", err)
-	}
-	// Links share a registry as the base of their deltas, and a router below cluster version 6 sends every member.
-	received.Registry = workerview.SelectMembers(received.GetRegistry(), h.server.site)
-	if err := registrydelta.Expand(received, h.registry); err != nil {
+	received, err := h.server.decoder.decodeState(encoded, h.registry, h.server.site)
+	if err != nil {
 		return err
 	}
 	// The link stays open, because it carries the worker's record to the leader.

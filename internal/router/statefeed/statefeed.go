@@ -68,7 +68,8 @@ func newEncoder(desired *controlv1.DesiredState, registry *controlv1.Registry, d
 	return sync.OnceValue(func() []byte {
 		message := controlapi.CloneShallow(desired)
 		message.Registry, message.RegistryDelta, message.FleetAssignments = registry, delta, nil
-		encoded, _ := proto.Marshal(message) // Only invalid UTF-8 fails, and the state was decoded before.
+		// Equal bytes from all routers let a worker decode the state once.
+		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(message) // Only invalid UTF-8 fails, and the state was decoded before.
 		return encoded
 	})
 }
