@@ -47,14 +47,13 @@ Latencies are those of streamed requests.`,
 		Example: "  gulmora status\n  gulmora status --json",
 		Args:    cobra.NoArgs,
 		RunE: withOverviewReader(func(command *cobra.Command, reader *overview.Reader) error {
-			status, err := reader.GetOverview(command.Context())
+			status, err := reader.GetSummary(command.Context())
 			if diagnosis, isDiagnosed := errors.AsType[overview.NoLeaderError](err); isDiagnosed {
 				return errors.Join(err, printMissingLeader(command, diagnosis))
 			}
 			if err != nil {
 				return err
 			}
-			status.Nodes = nil
 			return cliutil.PrintResult(command, controlapi.ToJSONValue(status), func(output io.Writer) error { return printStatus(output, status) })
 		}),
 	}

@@ -69,9 +69,10 @@ func (c fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	var status *controlv1.Status
 	var statusErr error
 	request := &controlv1.GetStatusRequest{IncludeNodes: true}
-	if err := c.server.group.Do(ctx, func() { status, statusErr = c.server.getLocalStatus(request) }); err != nil || statusErr != nil {
+	if err := c.server.group.Do(ctx, func() { status, statusErr = c.server.coordinator.GetStatus(request) }); err != nil || statusErr != nil {
 		return
 	}
+	c.server.addHealth(status)
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}

@@ -72,26 +72,31 @@ func (s *server) GetStatus(ctx context.Context, call *connect.Request[controlv1.
 	if wait := min(request.GetWait().AsDuration(), maxStatusWait); wait > 0 && s.group.GetStatus().IsLeader {
 		s.waitForChange(ctx, request.GetAfterChangeIndex(), wait)
 	}
-	return leaderCall[controlv1.GetStatusResponse]{
+	var localStatus *controlv1.Status
+	response, err := leaderCall[controlv1.GetStatusResponse]{
 		handle: func(reply func(*controlv1.GetStatusResponse, error)) {
-			status, err := s.getLocalStatus(request)
-			reply(&controlv1.GetStatusResponse{Status: status}, err)
+			var err error
+			localStatus, err = s.coordinator.GetStatus(request)
+			reply(&controlv1.GetStatusResponse{Status: localStatus}, err)
 		},
 		forward: func(httpClient connect.HTTPClient, baseURL string) (*connect.Response[controlv1.GetStatusResponse], error) {
 			return controlv1connect.NewOperatorServiceClient(httpClient, baseURL).GetStatus(ctx, connect.NewRequest(request))
 		},
 	}.serve(ctx, s)
+	if err == nil && localStatus != nil && request.GetIncludeNodes() {
+		s.addHealth(localStatus)
+		if request.GetOnlyHealth() {
+			localStatus.Nodes = nil
+		}
+	}
+	return response, err
 }
 
-// getLocalStatus must run inside group.Do.
-func (s *server) getLocalStatus(request *controlv1.GetStatusRequest) (*controlv1.Status, error) {
-	status, err := s.coordinator.GetStatus(request)
-	if err == nil && request.GetIncludeNodes() {
-		s.prober.setStates(status.GetNodes())
-		health.RateWorkerSpeeds(status, s.healthLimits)
-		status.Health = health.DiagnoseFleet(status, s.healthLimits)
-	}
-	return status, err
+// addHealth completes a status that has its nodes. It runs outside group.Do, because it reads every node several times.
+func (s *server) addHealth(status *controlv1.Status) {
+	s.prober.setStates(status.GetNodes())
+	health.RateWorkerSpeeds(status, s.healthLimits)
+	status.Health = health.DiagnoseFleet(status, s.healthLimits)
 }
 
 // waitForChange returns once the desired state is newer than afterIndex, the leader changes or timeout passes.

@@ -55,9 +55,11 @@ func (s *server) Register(ctx context.Context, call *connect.Request[controlv1.R
 				return
 			}
 			// A node must be able to register its address in any state, but a join token may be revoked.
-			if err := s.coordinator.CheckHistory(nil); err != nil && request.GetToken() != "" {
-				reply(nil, err)
-				return
+			if request.GetToken() != "" {
+				if err := s.coordinator.CheckHistory(nil); err != nil {
+					reply(nil, err)
+					return
+				}
 			}
 			caller := leader.Registrant{Incarnation: request.GetIncarnation(), HasOtherProcess: request.GetHasOtherProcess(), NewKeySha256: hashKey(request.GetNewPublicKey())}
 			command := newRegisterCommand(request)

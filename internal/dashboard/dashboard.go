@@ -82,6 +82,9 @@ func queryState(ctx context.Context, source Source) (map[string]any, error) {
 	if err := queries.Wait(); err != nil {
 		return nil, err
 	}
+	for _, node := range status.GetNodes() {
+		node.Process, node.Binary = nil, nil // The page shows neither, and they are most of a node's JSON.
+	}
 	omittedCount := max(0, len(rollouts)-historyLimit)
 	history := &controlv1.GetHistoryResponse{Rollouts: rollouts[omittedCount:]}
 	return map[string]any{

@@ -119,8 +119,9 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 		result.remedy = "repeat the command with a longer --deadline"
 		return result
 	}
+	divergences := a.indexDivergences(a.now)
 	for _, router := range site.Routers {
-		if err := a.findDivergence(router, a.now); err != nil {
+		if err := divergences[router]; err != nil {
 			result.reason, result.remedy = fmt.Sprintf("router %s %v", router, err), divergenceRemedy
 			return result
 		}

@@ -213,15 +213,16 @@ func (v *routerView) getDivergence() error {
 	return v.history.refusal
 }
 
-// findDivergence returns why the running router or worker called node refuses this log, or nil.
-func (l *leader) findDivergence(node string, now clock.Instant) error {
-	if view := l.findRunningView(node, now); view != nil {
-		return view.getDivergence()
-	}
-	for router, view := range l.routers {
-		if found, exists := view.history.divergentNodes[node]; exists && l.findRunningView(router, now) != nil {
-			return found.cause
+// indexDivergences returns, by name, why running routers and workers refuse this log. The error of any other node is nil.
+func (l *leader) indexDivergences(now clock.Instant) map[string]error {
+	causes := map[string]error{}
+	for router := range l.routers {
+		if view := l.findRunningView(router, now); view != nil {
+			for node, found := range view.history.divergentNodes {
+				causes[node] = found.cause
+			}
+			causes[router] = view.getDivergence()
 		}
 	}
-	return nil
+	return causes
 }

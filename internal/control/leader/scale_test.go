@@ -230,6 +230,20 @@ func BenchmarkLeaderAtScale(b *testing.B) {
 	}
 }
 
+// BenchmarkStatusAtScale times the part of `gulmora status`, of a dashboard's poll and of a scrape that blocks the consensus goroutine.
+func BenchmarkStatusAtScale(b *testing.B) {
+	f := newScaledFleet(b, 30, 200, 10)
+	f.exchangeFor(5 * time.Second)
+	for _, includesNodes := range []bool{false, true} {
+		b.Run(fmt.Sprint("nodes=", includesNodes), func(b *testing.B) {
+			for b.Loop() {
+				_, err := f.GetStatus(&controlv1.GetStatusRequest{IncludeNodes: includesNodes})
+				require.NoError(b, err)
+			}
+		})
+	}
+}
+
 func (f *scaledFleet) reportCosts(b *testing.B, name string, run func()) {
 	f.costs = leaderCosts{}
 	start := f.now.Boot

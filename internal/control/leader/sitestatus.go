@@ -153,8 +153,11 @@ func (o *siteObservation) setWorkerFigures(status *controlv1.SiteStatus, desired
 
 // listNodeStatuses leaves the states of origins and other control nodes unknown.
 func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []siteWorker, now clock.Instant) []*controlv1.NodeStatus {
-	reports := indexReports(workers)
-	var statuses []*controlv1.NodeStatus
+	reports, divergences, hasLease := indexReports(workers), l.indexDivergences(now), map[string]bool{}
+	for _, router := range l.listRouters(state.IsLive) {
+		hasLease[router] = true
+	}
+	statuses := make([]*controlv1.NodeStatus, 0, len(l.getRegistry().GetMembers()))
 	for _, member := range l.getRegistry().GetMembers() {
 		report := reports[member.GetName()]
 		status := &controlv1.NodeStatus{
@@ -180,11 +183,12 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 			status.DiskError = view.diskError
 		}
 		if core.Role(member.GetRole()) == core.RoleRouter && !l.state.IsRecovering() {
-			status.HasLease = new(slices.ContainsFunc(l.state.ListHolders(), func(holder *controlv1.Holder) bool {
-				return holder.GetRenewal().GetRouter() == member.GetName() && state.IsLive(holder)
-			}))
+			status.HasLease = new(hasLease[member.GetName()])
 		}
 		nodeState, reason := l.getNodeState(member, report, sites[member.GetSite()], now)
+		if divergence := divergences[member.GetName()]; divergence != nil {
+			nodeState, reason = controlv1.NodeState_NODE_STATE_NOT_READY, divergence.Error()
+		}
 		controlapi.SetNodeState(status, nodeState, reason)
 		statuses = append(statuses, status)
 	}
@@ -193,9 +197,7 @@ func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []s
 
 func (l *leader) getNodeState(member *controlv1.Member, report *controlv1.WorkerReport, site *siteObservation, now clock.Instant) (_ controlv1.NodeState, reason string) {
 	isWorker, isRouter := core.Role(member.GetRole()) == core.RoleWorker, core.Role(member.GetRole()) == core.RoleRouter
-	switch divergence := l.findDivergence(member.GetName(), now); {
-	case divergence != nil:
-		return controlv1.NodeState_NODE_STATE_NOT_READY, divergence.Error()
+	switch {
 	case report != nil:
 		return site.getWorkerState(report)
 	case member.GetName() == string(l.options.Name) || l.findRunningView(member.GetName(), now) != nil:

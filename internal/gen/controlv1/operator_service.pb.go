@@ -191,8 +191,10 @@ type GetStatusRequest struct {
 	// The rollout to report. 0 means the latest.
 	RolloutId        uint64 `protobuf:"varint,4,opt,name=rollout_id,json=rolloutId,proto3" json:"rollout_id,omitempty"`
 	IncludeEstimates bool   `protobuf:"varint,110,opt,name=include_estimates,json=includeEstimates,proto3" json:"include_estimates,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With `include_nodes`: the response has the health that the nodes imply, but not the nodes, which take megabytes in a large fleet.
+	OnlyHealth    bool `protobuf:"varint,250,opt,name=only_health,json=onlyHealth,proto3" json:"only_health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -256,6 +258,13 @@ func (x *GetStatusRequest) GetRolloutId() uint64 {
 func (x *GetStatusRequest) GetIncludeEstimates() bool {
 	if x != nil {
 		return x.IncludeEstimates
+	}
+	return false
+}
+
+func (x *GetStatusRequest) GetOnlyHealth() bool {
+	if x != nil {
+		return x.OnlyHealth
 	}
 	return false
 }
@@ -1583,14 +1592,16 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\v2\x1b.gulmora.control.v1.CommandR\acommand\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\"H\n" +
 	"\x0fExecuteResponse\x125\n" +
-	"\arollout\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\arollout\"\xe0\x01\n" +
+	"\arollout\x18\x01 \x01(\v2\x1b.gulmora.control.v1.RolloutR\arollout\"\x82\x02\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rinclude_nodes\x18\x01 \x01(\bR\fincludeNodes\x12,\n" +
 	"\x12after_change_index\x18\x02 \x01(\x04R\x10afterChangeIndex\x12-\n" +
 	"\x04wait\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1d\n" +
 	"\n" +
 	"rollout_id\x18\x04 \x01(\x04R\trolloutId\x12+\n" +
-	"\x11include_estimates\x18n \x01(\bR\x10includeEstimates\"G\n" +
+	"\x11include_estimates\x18n \x01(\bR\x10includeEstimates\x12 \n" +
+	"\vonly_health\x18\xfa\x01 \x01(\bR\n" +
+	"onlyHealth\"G\n" +
 	"\x11GetStatusResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +

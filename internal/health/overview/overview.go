@@ -52,10 +52,23 @@ func NewReader(dialer *transport.Dialer, controls, routers []core.Member) *Reade
 // GetOverview returns the status with its nodes and health. Without a quorum it
 // returns a NoLeaderError within seconds, where other calls wait for an election.
 func (r *Reader) GetOverview(ctx context.Context) (*controlv1.Status, error) {
+	return r.fetchOverview(ctx, false)
+}
+
+// GetSummary is GetOverview without the nodes.
+func (r *Reader) GetSummary(ctx context.Context) (*controlv1.Status, error) {
+	status, err := r.fetchOverview(ctx, true)
+	if err == nil {
+		status.Nodes = nil // A leader below cluster version 6 sends them.
+	}
+	return status, err
+}
+
+func (r *Reader) fetchOverview(ctx context.Context, onlyHealth bool) (*controlv1.Status, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(r.waitForDiagnosis(ctx)) }()
-	status, err := r.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true, IncludeEstimates: true})
+	status, err := r.GetStatus(ctx, &controlv1.GetStatusRequest{IncludeNodes: true, IncludeEstimates: true, OnlyHealth: onlyHealth})
 	if err != nil {
 		if diagnosis, isDiagnosed := errors.AsType[NoLeaderError](context.Cause(ctx)); isDiagnosed {
 			return nil, diagnosis
