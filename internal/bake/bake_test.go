@@ -15,12 +15,14 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
 var seedCount = flag.Uint64("seeds", 1, "number of simulated bakes for each case")
 
 func TestEachDefectIsFound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, testCase := range map[string]struct {
 		expected controlv1.BakeSignal
 		modify   func(*modelRequest)
@@ -54,6 +56,7 @@ func TestEachDefectIsFound(t *testing.T) {
 }
 
 func TestAGoodVersionPassesDespiteOneClientsInvalidRequests(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, modify := range map[string]func(*modelRequest, *rand.Rand){
 		"nothing else": func(*modelRequest, *rand.Rand) {},
 		"engines of one site fail": func(r *modelRequest, _ *rand.Rand) {
@@ -93,6 +96,7 @@ func TestAGoodVersionPassesDespiteOneClientsInvalidRequests(t *testing.T) {
 }
 
 func TestAFixPassesAlthoughItsPredecessorFailedQuickly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, outcome := range []controlv1.AttemptOutcome{rejected, failed, crashed} {
 		for _, failedShare := range []float64{0.9, 1} {
 			for _, isUnstreamed := range []bool{false, true} {
@@ -134,6 +138,7 @@ func slowDownShare(r *modelRequest, random *rand.Rand, share float64, isUnstream
 }
 
 func TestAVersionThatDoesNotAnswerIsRolledBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, testCase := range []struct {
 		slowShare, hungShare float64
 		isUnstreamed         bool
@@ -158,6 +163,7 @@ func TestAVersionThatDoesNotAnswerIsRolledBack(t *testing.T) {
 }
 
 func TestCancellationCountsAgainstAStreamOnlyIfItWasSilent(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, canaryPercent := range []uint64{0, 1} {
 		for _, cancelTicks := range []int{1, 2 * ticksPerSecond, 4 * ticksPerSecond} {
 			t.Run(fmt.Sprintf("canary=%d/cancelTicks=%d", canaryPercent, cancelTicks), func(t *testing.T) {
@@ -178,6 +184,7 @@ func TestCancellationCountsAgainstAStreamOnlyIfItWasSilent(t *testing.T) {
 }
 
 func TestClientTimeoutsOnSlowResponsesDoNotFailAGoodVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, canaryPercent := range []uint64{0, 1, 50} {
 		t.Run(fmt.Sprint("canary=", canaryPercent), func(t *testing.T) {
 			t.Parallel()

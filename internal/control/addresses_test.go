@@ -48,6 +48,7 @@ func requireLeaseFor(t *testing.T, router *keeper.Keeper, duration time.Duration
 }
 
 func TestMovedControlNodeVotesAndLeadsBeforeItIsRegistered(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
 		router := c.startRouter()
 		c.rollOut("v1")
@@ -74,6 +75,7 @@ func TestMovedControlNodeVotesAndLeadsBeforeItIsRegistered(t *testing.T) {
 }
 
 func TestControlNodesThatAllHaveNewAddressesRestartOneByOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
 		router := c.startRouter()
 		c.rollOut("v1")
@@ -238,6 +240,7 @@ func TestNodeRegistersAgainUntilARegistryShowsItsEntry(t *testing.T) {
 }
 
 func TestRunningOriginRegistersAgainAfterARestore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Run("connected", func(t *testing.T) { checkOriginRegistersAgain(t, false) })
 	t.Run("cut off during the recovery", func(t *testing.T) { checkOriginRegistersAgain(t, true) })
 }

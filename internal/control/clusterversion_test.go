@@ -12,12 +12,14 @@ import (
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
 func TestClusterVersionRisesWithALargeState(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodetest.RunInMemory(t, func(t *testing.T, fleet *nodetest.Fleet) {
 		c := &cluster{t: t, fleet: fleet, nodes: map[core.NodeName]*node.Node{}, stops: map[core.NodeName]func(){}}
 		for index := range 3 {

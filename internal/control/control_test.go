@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -20,6 +21,7 @@ import (
 )
 
 func TestCommittedEpochSurvivesLossOfMinority(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCluster(t, 5, func(t *testing.T, c *cluster) {
 		keeper := c.startRouter()
 		c.rollOut("v1")

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease/keeper"
 	"github.com/gulmora/gulmora/internal/net/pki"
@@ -86,6 +87,7 @@ func (c *cluster) revokeBob() {
 }
 
 func TestRevertedGroupRefusesCommandsAndBackups(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
 		router := c.startRouter()
 		nodetest.Start(t, c.nodes["router"].Serve)
@@ -151,6 +153,7 @@ func TestEmptyControlNodesRefuseTheRestoreOfARevokedAdmin(t *testing.T) {
 }
 
 func TestOverrideOfARevokedAdminOnACutOffNodeChangesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCluster(t, 3, func(t *testing.T, c *cluster) {
 		router := c.startRouter()
 		nodetest.Start(t, c.nodes["router"].Serve)

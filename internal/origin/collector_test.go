@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -123,6 +124,7 @@ func TestVersionOutlastsAReadErrorOfItsManifest(t *testing.T) {
 }
 
 func TestRemovalOfOtherNameDuringPushLosesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		request := newRequest(t, "old-name", synthetic.Options{})
 		digest := f.publishVersion(t, request)

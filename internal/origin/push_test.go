@@ -125,6 +125,7 @@ func TestPushUsesAnotherOriginWhenOneIsFull(t *testing.T) {
 }
 
 func TestPushResumesAfterWriteErrors(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		request := newRequest(t, "v1", synthetic.Options{})
 		const faultDuration = 2 * time.Second

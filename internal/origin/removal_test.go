@@ -99,6 +99,7 @@ func TestTombstoneOfOlderStateSparesFetchedCopy(t *testing.T) {
 }
 
 func TestRemovalBeforeRegistrationLosesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, removesName := range map[string]bool{"by name": true, "by digest": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
@@ -286,6 +287,7 @@ func TestOriginsReplicateVersionThatWasPushedAgainAfterADiscard(t *testing.T) {
 }
 
 func TestReplacingEachOriginKeepsAnUnregisteredVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, loseRegistration := range map[string]func(*testing.T, *testFleet, *controlv1.Registry, push.Request){
 		"reverted control group": func(_ *testing.T, f *testFleet, backup *controlv1.Registry, _ push.Request) {
 			f.control.replaceState(backup, nil)
@@ -396,6 +398,7 @@ func TestOrphanWithoutAPositionIsReplicated(t *testing.T) {
 }
 
 func TestEmptyOriginWaitsForAnUnregisteredVersionThatItsPeerIsVerifying(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, scenario := range map[string]struct {
 		lineage *controlv1.Lineage
 		faults  faultdisk.Faults

@@ -118,6 +118,7 @@ func TestOriginOfARecoveredFleetNeedsNoRouteToItself(t *testing.T) {
 }
 
 func TestEmptyOriginWaitsForASilentPeerAfterARecoveryThatNoLineageRecords(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, 2, DefaultConfig(), func(t *testing.T, f *testFleet) {
 		backup, empty, holder := f.control.getState().GetRegistry(), f.origins[0], f.origins[1]
 		digest := f.publishVersion(t, newRequest(t, "v1", synthetic.Options{}))

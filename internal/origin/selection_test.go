@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
@@ -31,6 +32,7 @@ func TestFlagOverrulesASuspicionButNoDefect(t *testing.T) {
 }
 
 func TestStoredVersionWithHiddenFilesOrOutsideLinksStaysRepairableAndABase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, name := range []string{".gitattributes", "link"} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, 1, DefaultConfig(), func(t *testing.T, f *testFleet) {

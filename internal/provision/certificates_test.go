@@ -82,6 +82,7 @@ func TestChainThroughAnIntermediateLoadsWithOrWithoutByteOrderMarks(t *testing.T
 }
 
 func TestNoCommandReplacesTheFilesOfAnExternalAuthority(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fleet := newExampleFleet(t)
 	require.NoError(t, fleet.addWorker("added"))
 	for _, lifetime := range []time.Duration{time.Hour, -time.Hour} {
@@ -125,6 +126,7 @@ func TestRenewalKeepsAnAdditionalTrustedAuthority(t *testing.T) {
 }
 
 func TestFinishSucceedsOnlyAsTheEndOfARotation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fleet := newExampleFleet(t)
 	require.ErrorContains(t, RotateAuthority(fleet.directory, pki.RotationFinish), `the next step is "prepare"`)
 	require.NoError(t, RotateAuthority(fleet.directory, pki.RotationPrepare))

@@ -9,10 +9,12 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
 func TestKeyFileIsInstalledUntilItIsImportedOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fleet := newExampleFleet(t)
 	_, key := apikey.Generate("old")
 	require.NoError(t, apikey.Save(GetKeyFilePath(fleet.directory), key))

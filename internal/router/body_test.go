@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/router"
 )
@@ -47,6 +48,7 @@ func TestBodyOfUnknownLengthReservesOnlyWhatHasArrived(t *testing.T) {
 }
 
 func TestInputThatEnginesAcceptIsNotRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachProtocol(t, limitRequestTo4MiB, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		const body = `{"stream":true,"max_tokens":2.0,"n":1e0,"messages":[{"role":"user","content":"half an emoji: \ud83d"}]}`
 		for encoding, encoded := range map[string]string{"identity": body, "GZip": compressText(t, body)} {
@@ -68,6 +70,7 @@ func TestInputThatEnginesAcceptIsNotRefused(t *testing.T) {
 }
 
 func TestClientThatSendsWholeBodyBeforeReadingGetsRefusal(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		fleet.addWorker("east", 1)
 		east := fleet.addRouter("east", limitRequestTo4MiB)

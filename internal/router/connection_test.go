@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/router"
 )
@@ -98,6 +99,7 @@ func TestHTTP10AndExpectContinue(t *testing.T) {
 }
 
 func TestCanceledRequestsLeakNoSlots(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		for index := range fleet.siteSlots["east"] + 8 {
 			ctx, cancel := context.WithCancel(t.Context())

@@ -11,12 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/router/routertest"
 )
 
 func TestSenderOfDifferentCrashingBodiesIsRefusedUnlessItHasMostOfTheTraffic(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const variantCount = 6
 	mainSecret, mainKey := apikey.Generate("main")
 	smallSecret, smallKey := apikey.Generate("small")

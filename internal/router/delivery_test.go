@@ -51,6 +51,7 @@ func (r *testRouter) stopAndListOutcomes() (outcomes []string) {
 }
 
 func TestSteadyReaderGetsALargeResponseThroughAShutdown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	configure := func(config *router.Config) {
 		config.Limits.WriteTimeout, config.ShutdownTimeout = shortTimeout, testTimeout
 	}
@@ -97,6 +98,7 @@ func TestUnreadResponsesCountAgainstTheirKeysMemory(t *testing.T) {
 }
 
 func TestOnlyResponseOfAKeyMayExceedTheMemoryLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	configure := func(config *router.Config) {
 		config.Limits.RequestSize, config.Limits.RequestMemory = units.KiB, units.MiB
 	}
@@ -154,6 +156,7 @@ func TestUnknownURLAndCanceledUploadHaveTheirUsageRecords(t *testing.T) {
 }
 
 func TestUnreadResponseCountsAgainstItsKeysStreamLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		fleet.addWorker("east", 8)
 		fleet.serveStreams(sendLargeResponse)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/pki"
 	"github.com/gulmora/gulmora/internal/router"
 	"github.com/gulmora/gulmora/internal/router/routertest"
@@ -32,6 +33,7 @@ func TestTLSHandshakeSelectsProtocolOrFails(t *testing.T) {
 }
 
 func TestInterleavedStreamsKeepTheirOwnTokens(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		const streamCount, stepCount = 50, 100
 		var streams [streamCount]*routertest.Stream
@@ -56,6 +58,7 @@ func TestInterleavedStreamsKeepTheirOwnTokens(t *testing.T) {
 }
 
 func TestCurlOverEachProtocol(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if features, err := exec.Command("curl", "--version").Output(); err != nil || !strings.Contains(string(features), "HTTP2") {
 		t.Skip("no curl with HTTP/2 is on PATH")
 	}

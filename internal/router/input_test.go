@@ -72,6 +72,7 @@ func TestStreamOutlivesConnectionTimeouts(t *testing.T) {
 }
 
 func TestSlowReaderGetsErrorAndDelaysNoOtherStream(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runForEachProtocol(t, nil, func(t *testing.T, fleet *testFleet, east *testRouter) {
 		slowStream, slowResponse := fleet.openStream(east)
 		otherStream, otherResponse := fleet.openStream(east)

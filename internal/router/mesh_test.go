@@ -35,6 +35,7 @@ func (f *testFleet) addRouters(options ...func(*router.Config)) (east, west []*t
 }
 
 func TestRouterSpillsThroughOtherPeersOnceItsOwnHaveStopped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
 		fleet.addWorker("west", 4)
 		east, west := fleet.addRouters()
@@ -51,6 +52,7 @@ func TestRouterSpillsThroughOtherPeersOnceItsOwnHaveStopped(t *testing.T) {
 }
 
 func TestRouterReplacesPeersThatStayConnectedAndOfferNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(_ *testing.T, fleet *testFleet) {
 		fleet.addWorker("west", 4)
 		east, west := fleet.addRouters()

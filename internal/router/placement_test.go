@@ -141,6 +141,7 @@ func TestLaterTurnsOfEqualOpeningsFindTheirWorkerUnderLoad(t *testing.T) {
 }
 
 func TestOnlyAUsableCacheAttractsRequests(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const promptCount = 40
 	for name, example := range map[string]struct {
 		members        string
@@ -194,6 +195,7 @@ func TestRequestAvoidsAnotherRoutersPrefillUnlessThatIsCached(t *testing.T) {
 }
 
 func TestSiteThatLongPromptsSaturateSpillsAndRefusesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const promptSize = 100_000
 	for name, example := range map[string]struct {
 		capacity  engine.Capacity

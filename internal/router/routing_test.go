@@ -263,6 +263,7 @@ func TestSlowWorkerIsEjectedButRemainsLastResort(t *testing.T) {
 }
 
 func TestOnlyALongWaitBehindARetryingProxyHasAnotherStatus(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for queueTimeout, expectedStatus := range map[time.Duration]int{9 * time.Second: http.StatusServiceUnavailable, 10 * time.Second: http.StatusGatewayTimeout} {
 		t.Run(queueTimeout.String(), func(t *testing.T) {
 			runWithFleet(t, func(t *testing.T, fleet *testFleet) {

@@ -47,6 +47,7 @@ func TestShortRequestsPassALargeResponseOnASpillLink(t *testing.T) {
 }
 
 func TestBacklogOfLargeResponsesCongestsASpillLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		const bytesPerSecond, responseCount = 4 << 20, 4
 		east := fleet.addSpillingRouter(bytesPerSecond)
@@ -70,6 +71,7 @@ func TestBacklogOfLargeResponsesCongestsASpillLink(t *testing.T) {
 }
 
 func TestDeliveredRequestOutlastsABacklogOfLargeResponses(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 		const bytesPerSecond = 256 << 10
 		east := fleet.addSpillingRouter(bytesPerSecond)

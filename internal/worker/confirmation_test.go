@@ -97,6 +97,7 @@ func (f *fixture) addConfirmedSwap() {
 const startOnlyCheck = "checks: [{name: first, request: {prompt: Hi}, expect: '^[0-7]'}]"
 
 func TestWrongAnswerOfAStaleSwapDoesNotFailAGoodRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, hasReference := range map[string]bool{"first swap of the scope": false, "reference": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {
@@ -249,6 +250,7 @@ func TestReferenceLoadsEachVersionOnceAndNeverServes(t *testing.T) {
 }
 
 func TestOnlyAnUnqualifiedScopesReferenceSwapsFromRandomWeights(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const referenceLoadDelay = 7 * time.Second
 	for name, test := range map[string]struct {
 		isStale, isQualified bool
@@ -283,6 +285,7 @@ func TestOnlyAnUnqualifiedScopesReferenceSwapsFromRandomWeights(t *testing.T) {
 }
 
 func TestOrderedStartFirstSwapsFromRandomWeights(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for isStale, expectedDifference := range map[bool]string{false: `^$`, true: `^its logprobs`} {
 		t.Run(expectedDifference, func(t *testing.T) {
 			runWithFixture(t, enableSwaps, func(t *testing.T, f *fixture) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -120,6 +121,7 @@ func TestFailedStartOfTheCommittedVersionStopsTheSleeper(t *testing.T) {
 }
 
 func TestDoubtfulSleepOrWakeRestartsTheEngineAndEndsTheWorkersSleeps(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for defect, expected := range map[fake.Defect]struct {
 		problem   string
 		readyTime time.Duration

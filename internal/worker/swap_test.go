@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/release"
@@ -127,6 +128,7 @@ func TestSwapAndRollbackTakeTheSwapDelayAndEqualAFreshStart(t *testing.T) {
 }
 
 func TestWorkerRestartsAndSaysWhy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	weights := bytes.Repeat([]byte("2"), versionSize)
 	for expected, test := range map[string]struct {
 		files     enginetest.Files
@@ -170,6 +172,7 @@ func TestRollbackDuringASwapCostsNoStart(t *testing.T) {
 }
 
 func TestCutoverDuringAStartFinishesItAndThenSwaps(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const elapsed = loadDelay / 2
 	for name, test := range map[string]struct {
 		banReason                  string

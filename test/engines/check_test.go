@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/cli"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/model/release"
 	"github.com/gulmora/gulmora/internal/worker"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
@@ -67,6 +68,7 @@ func formatServer(t *testing.T, server enginetest.Server, arguments ...string) s
 }
 
 func TestEngineCheckFindsEachDefectOfTheFakeEngine(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const settings = "{type: fake, swap_timeout: %s, fake: {swap_delay: 10ms, sleep_delay: 10ms, wake_delay: 10ms, token_interval: 1ms}}"
 	for name, test := range map[fake.Defect]struct {
@@ -106,6 +108,7 @@ func TestEngineCheckFindsEachDefectOfTheFakeEngine(t *testing.T) {
 
 // The mock reports one prompt token for any request, and no token IDs.
 func TestEngineCheckFindsWrongUsage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := enginetest.GetMockServer()
 	report := runEngineCheck(t, formatServer(t, server), server.GenerateModel(1))

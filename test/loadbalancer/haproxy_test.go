@@ -27,6 +27,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/fault"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
@@ -56,6 +57,7 @@ func saveTestCertificate(t *testing.T, path string) *http.Client {
 }
 
 func findProxy(t *testing.T, name string) string {
+	slowtest.SkipIfShort(t)
 	executable, err := exec.LookPath(name)
 	if err != nil {
 		t.Skip(name + " is not installed")
@@ -290,6 +292,7 @@ func TestHAProxyProbesSilentConnectionsToRouters(t *testing.T) {
 }
 
 func TestHAProxyFollowsDNSAndOutlastsItsFailure(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// HAProxy's default for `hold timeout`, `hold refused` and `hold other`.
 	const defaultHoldPeriod = 30 * time.Second

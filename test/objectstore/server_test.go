@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/process"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
@@ -32,6 +33,7 @@ type objectServer struct{ client *minio.Client }
 
 // startObjectServer also puts the server's credentials into the environment.
 func startObjectServer(t testing.TB) objectServer {
+	slowtest.SkipIfShort(t)
 	executable, err := exec.LookPath("weed")
 	if err != nil {
 		t.Skip("SeaweedFS is not installed")

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
@@ -68,6 +69,7 @@ func requireAbortError(t *testing.T, running runningPush) {
 }
 
 func TestLeaderChangeEndsNeitherThePushNorTheRollout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
 		before := f.waitForStatus("a leader answers", func(*controlv1.Status) bool { return true })
 		f.Network.Partition(nodetest.GetHost(f.nodes[core.NodeName(before.GetLeader())]))
@@ -77,6 +79,7 @@ func TestLeaderChangeEndsNeitherThePushNorTheRollout(t *testing.T) {
 }
 
 func TestSpareOriginReplacesALostOne(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, name := range []core.NodeName{"origin1", "origin2"} {
 		t.Run(string(name), func(t *testing.T) {
 			runAtEachStage(t, true, func(_ *testing.T, f *fleet, running runningPush) {
@@ -88,6 +91,7 @@ func TestSpareOriginReplacesALostOne(t *testing.T) {
 }
 
 func TestLossOfOneOfTwoOriginsAbortsUntilItReturns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, name := range []core.NodeName{"origin1", "origin2"} {
 		t.Run(string(name), func(t *testing.T) {
 			runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
@@ -102,6 +106,7 @@ func TestLossOfOneOfTwoOriginsAbortsUntilItReturns(t *testing.T) {
 }
 
 func TestKilledPushAbortsAndItsRepetitionResumes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
 		f.Network.Partition(running.host)
 		running.cancel()
@@ -122,6 +127,7 @@ func TestKilledPushAbortsAndItsRepetitionResumes(t *testing.T) {
 }
 
 func TestRepetitionBeforeTheTimeoutContinuesTheRollout(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
 		f.Network.Partition(running.host)
 		running.cancel()
@@ -134,6 +140,7 @@ func TestRepetitionBeforeTheTimeoutContinuesTheRollout(t *testing.T) {
 }
 
 func TestInterruptedPushAbortsAtOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
 		running.cancel()
 		requireAbortError(t, running)
@@ -142,6 +149,7 @@ func TestInterruptedPushAbortsAtOnce(t *testing.T) {
 }
 
 func TestAbortStopsThePush(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
 		_, err := f.operator.AbortRollout(t.Context(), "wrong checkpoint")
 		require.NoError(t, err)
@@ -154,6 +162,7 @@ func TestAbortStopsThePush(t *testing.T) {
 }
 
 func TestChangedFileAbortsAndLeavesTheNameFree(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runAtEachStage(t, false, func(t *testing.T, f *fleet, running runningPush) {
 		file, err := os.OpenFile(filepath.Join(f.request.Directory, "weights-00001.bin"), os.O_WRONLY, 0)
 		require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/model/push"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
@@ -17,6 +18,7 @@ import (
 
 // The far origin and the far workers need the same bytes at the same time, and must share one copy on the link.
 func TestFarSiteStagesWithinOneTransferOfTheVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) {
 		const sizeBytes, bytesPerSecond = 10 << 20, 1 << 20
 		members := []core.Member{{Name: "origin1", Role: core.RoleOrigin, Site: "east"}, {Name: "origin2", Role: core.RoleOrigin, Site: "west"}}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
@@ -97,6 +98,7 @@ func (f *fleet) requireServedAndStored(target *manifest.Manifest) {
 }
 
 func TestCodedReleaseSurvivesAStorageFaultAtEachStage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	faults := map[string]func(*fleet, *manifest.Manifest){
 		"power loss everywhere":  func(f *fleet, _ *manifest.Manifest) { f.losePower(storageNodes...) },
 		"full disk of an origin": func(f *fleet, _ *manifest.Manifest) { f.fillDisk("origin1") },
@@ -124,6 +126,7 @@ func TestCodedReleaseSurvivesAStorageFaultAtEachStage(t *testing.T) {
 }
 
 func TestEveryNodeLosesPowerAfterTheCommitAndBeforeItsWriteBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) {
 		f := startUnevenFleet(t, nodes, false)
 		target := f.prepareFineTune()

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/consensusv1"
 )
 
@@ -121,6 +122,7 @@ func createUsedDatabase(t *testing.T) []byte {
 }
 
 func TestNoCorruptPageHeaderCausesAPanicOrASilentLoss(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const checkedBytesPerPage = 72
 	content, directory := createUsedDatabase(t), t.TempDir()
 	for pageOffset := 0; pageOffset < len(content); pageOffset += os.Getpagesize() {

@@ -89,6 +89,7 @@ func (f *loadedFleet) requireRecovery(version string, timeout time.Duration) {
 }
 
 func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnFleetShapes(t, []float64{0.1, 0.7}, func(t *testing.T, options loadOptions) {
 		for command, version := range map[string]string{undo: "v1", startV3: "v3"} {
 			// With the timeout, the open requests of the lower load fill 75% of the slots, and none is refused.
@@ -109,6 +110,7 @@ func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
 }
 
 func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// This fleet takes waves, because they need no estimate of the faster version.
 	const lateShape = "3x2/1m0s/ids/15%"
 	runOnFleetShapes(t, []float64{0.12, 0.15, 0.3, 0.7}, func(t *testing.T, options loadOptions) {
@@ -171,6 +173,7 @@ func TestSlowFirstTokenDoesNotPermitShedding(t *testing.T) {
 }
 
 func TestRollbackToAVersionThatLoadsNowhereStallsUntilItLoads(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnFleetShapes(t, []float64{0, 0.3, 0.75}, func(t *testing.T, options loadOptions) {
 		if options.loadTime > 2*time.Second && options.utilization > 0.5 {
 			options.utilization = 0.4 // No rollback would fit the queue.
@@ -229,6 +232,7 @@ func TestRetriesOfAVersionThatLoadsNowhereAreRare(t *testing.T) {
 }
 
 func TestRolloutRecoversAlthoughItsRemainingWorkerIsFaulty(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, newLoadOptions(0.4, 1))
 	f.setFailingVersion("v2")

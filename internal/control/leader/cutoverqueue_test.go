@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/traffic"
 )
 
 func TestStatusAttributesOnlyTheQueueOfTheReloadsToACutover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, newSmallSwapOptions(0.8))
 	require.False(t, f.getStatus().GetHasCutoverQueue())

@@ -102,6 +102,7 @@ func TestSheddingReloadsEachWorkerOnce(t *testing.T) {
 }
 
 func TestOnlyWorkerReloadsIfNoRequestIsRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		utilization   float64
 		loadTime      time.Duration
@@ -150,6 +151,7 @@ func TestFullSmallFleetRollsBackOrShowsItsStall(t *testing.T) {
 }
 
 func TestFullSmallFleetRollsBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, loadOptions{workerCounts: []int{1, 1, 1}, slotCount: 64, utilization: 0.9, loadTime: 2 * time.Second, anonymousShare: 1})
 	f.forceVersion("v2")

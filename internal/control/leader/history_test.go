@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -69,6 +70,7 @@ func listRolloutPhases(canaryShare float64) []rolloutPhase {
 }
 
 func TestRestoreOfAnyEarlierPhaseKeepsEachCohortsVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, canaryShare := range []float64{0, 0.1} {
 		phases := listRolloutPhases(canaryShare)
 		for lossIndex, loss := range phases {
@@ -155,6 +157,7 @@ func TestRestoredBackupWithoutAGroupIDNeverLooksForeign(t *testing.T) {
 }
 
 func TestLookupMarksThePeriodWhoseRolloutsARestoreLost(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, commands := range map[string][]string{
 		"bake":     {`start_rollout {version: "v2" options {canary_share: 0.1 bake {seconds: 3600}}}`},
 		"rollback": {startV2, `start_rollout {version: "v3"}`, `undo_rollout {}`},
@@ -211,6 +214,7 @@ func (f *fleet) replaceControlDisks(snapshot []byte, commands ...string) {
 }
 
 func TestRoutersRefuseAGroupThatLostTheirHistory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isFoundedAgain := range []bool{true, false} {
 		for _, restartsRouters := range []bool{true, false} {
 			f := newFleet(t, true)

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/consensus"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/health"
 )
@@ -234,6 +235,7 @@ func TestRouterRefusesAnotherFleetThatHasRecoveredToAHigherEpoch(t *testing.T) {
 }
 
 func TestRecordsWithoutAnEpochDoNotOutvoteTheFleet(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, backupVersion := range []uint32{0, core.ClusterVersion3, core.LatestClusterVersion} {
 		f := newFleet(t, true)
 		backup := &controlv1.Snapshot{}

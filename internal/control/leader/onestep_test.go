@@ -52,6 +52,7 @@ func TestSwapsMoveAllClientsInOneStep(t *testing.T) {
 }
 
 func TestMaxDelayChoosesBetweenOneStepAndWaves(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := newSmallSwapOptions(0.75)
 	options.anonymousShare, options.loadTime = 0, 10*time.Second
@@ -66,6 +67,7 @@ func TestMaxDelayChoosesBetweenOneStepAndWaves(t *testing.T) {
 }
 
 func TestRollbackDuringTheBacklogOfItsRolloutIsAsFast(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newLoadedFleet(t, newSmallSwapOptions(0.8))
 	f.runRollout(startV2)
@@ -180,6 +182,7 @@ func listFaultCases(instantCount int) map[string]func(*testing.T, uint64) (time.
 }
 
 func TestFaultDuringACutoverRefusesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, run := range listFaultCases(2) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -230,6 +233,7 @@ func TestPrefillQueuesOfPackedWorkersDoNotPostponeTheWave(t *testing.T) {
 }
 
 func TestSiteThatPassesTheGateBeforeItsInspectionSwapsInTheFirstRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const stagingTime = 3 * time.Second
 	options := newSwapOptions(0.72)

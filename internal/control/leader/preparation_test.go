@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -54,6 +55,7 @@ func (f *loadedFleet) getEstimates() []*controlv1.ReleaseEstimate {
 }
 
 func TestPreparedReleaseMovesAllClientsInOneStep(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for utilization, roundCount := range map[float64]int{0.3: 1, 0.52: 2, 0.6: 3} {
 		t.Run(fmt.Sprint(utilization), func(t *testing.T) {
 			t.Parallel()
@@ -102,6 +104,7 @@ func TestFirstRoundBeginsInTheSiteThatHasTheFiles(t *testing.T) {
 }
 
 func TestStageOnlyPreparesEveryWorker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSettledFleet(t, newSmallSleepOptions(0.62))
 	f.execute(`start_rollout {version: "v2" options {stage_only: true}}`)
@@ -123,6 +126,7 @@ func TestStageOnlyPreparesEveryWorker(t *testing.T) {
 }
 
 func TestSiteLossRightAfterAPreparedCutoverRefusesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := newSmallSleepOptions(0.62)
 	options.loadTime = restartTime
@@ -135,6 +139,7 @@ func TestSiteLossRightAfterAPreparedCutoverRefusesNothing(t *testing.T) {
 }
 
 func TestRollbackAbortsTheStartsOfUnpreparedWorkers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSettledFleet(t, newSmallSleepOptions(0.52))
 	f.runRollout(startV2)
@@ -147,6 +152,7 @@ func TestRollbackAbortsTheStartsOfUnpreparedWorkers(t *testing.T) {
 }
 
 func TestRollbackWithoutSleepersIsPreparedToo(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSettledFleet(t, newSmallSleepOptions(0.62))
 	f.measureCutover(startV2)
@@ -159,6 +165,7 @@ func TestRollbackWithoutSleepersIsPreparedToo(t *testing.T) {
 }
 
 func TestAbortReturnsThePreparingWorkersWithinOneWake(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSettledFleet(t, newSmallSleepOptions(0.62))
 	f.execute(startV2)
@@ -171,6 +178,7 @@ func TestAbortReturnsThePreparingWorkersWithinOneWake(t *testing.T) {
 }
 
 func TestReleaseThatFailsToStartStallsAfterOneRoundUntilItStarts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSettledFleet(t, newSmallSleepOptions(0.62))
 	f.setFailingVersion("v2")
@@ -188,6 +196,7 @@ func TestReleaseThatFailsToStartStallsAfterOneRoundUntilItStarts(t *testing.T) {
 }
 
 func TestReleaseWhoseEnginesDoNotWakeMovesNoClient(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSettledFleet(t, newSleepOptions(0.65))
 	for _, worker := range f.workers {
@@ -199,6 +208,7 @@ func TestReleaseWhoseEnginesDoNotWakeMovesNoClient(t *testing.T) {
 }
 
 func TestWorkersThatCannotSleepStartInTheLastRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	f := newSettledFleet(t, newSmallSleepOptions(0.62))
 	for index := 0; index < len(f.workers); index += 3 {

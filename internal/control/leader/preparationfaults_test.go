@@ -59,6 +59,7 @@ func runPreparationFaults(t *testing.T, options loadOptions, instantCount int, c
 }
 
 func TestFaultDuringAPreparationRefusesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runPreparationFaults(t, newSmallSleepOptions(0.62), 2, func(t *testing.T, elapsed time.Duration, f *loadedFleet) {
 		require.Zero(t, f.refusalCount)
 		require.Less(t, elapsed, 7*roundTime)

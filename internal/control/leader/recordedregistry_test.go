@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -53,6 +54,7 @@ func convertToVersion4(record *controlv1.EpochRecord) {
 }
 
 func TestRestorePrefersTheLostHistoryToTheRegistryOfARevertedGroup(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, backupTime := range []string{"before the copy", "before the registration", "after the registration"} {
 		for _, restoreCount := range []int{1, 2} {
 			f := newFleet(t, true)

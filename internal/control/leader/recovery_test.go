@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
 )
@@ -239,6 +240,7 @@ func TestRaisedTTLIsGrantedOnceEveryNodeHasPersistedIt(t *testing.T) {
 }
 
 func TestLoweredTTLShortensTheFenceAsEarlierGrantsExpire(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		wait, expectedFence time.Duration
 		hasFailover         bool

@@ -82,6 +82,7 @@ func TestAbortAtShortDeadlineNamesWorkers(t *testing.T) {
 }
 
 func TestStallOnLoadingWorkersAdvisesWaiting(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFleet(t, true)
 	f.sites[1].getTargetState = func(int) controlv1.VersionState { return verified }
 	f.stepInterval, f.waitTimeout = 200*time.Millisecond, 20*time.Minute

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 // The fleet, the times and the limit are those of the largest-site cases of scenarios/cutover/faults.yaml.
 func TestQueueEndsAfterTheLossOfTheLargestSiteInACutover(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var finalDelay time.Duration
 	for seed := range uint64(6) {

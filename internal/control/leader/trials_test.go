@@ -55,6 +55,7 @@ func TestVersionThatFailsInASiteWithoutASpareWorkerMovesNoClient(t *testing.T) {
 }
 
 func TestRollbackAndForcedStepWaitForTheSitesThatLoad(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	options := loadOptions{workerCounts: []int{2, 2, 2}, slotCount: 32, utilization: 0.3, loadTime: 2 * time.Second, meanDuration: 3 * time.Second, anonymousShare: 1}
 	f := newLoadedFleet(t, options)
@@ -144,6 +145,7 @@ func TestRollbackTrustsASiteThatServedItsVersionAfterMissingTheCommit(t *testing
 }
 
 func TestRestartingWorkerDoesNotDelayTheTrialOfItsSite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, options := range map[string]loadOptions{
 		"low load":   {workerCounts: []int{3, 3, 3}, utilization: 0.2, anonymousShare: 1},
 		"high load":  {workerCounts: []int{3, 3, 3}, utilization: 0.62, anonymousShare: 1},
@@ -180,6 +182,7 @@ func TestStuckLoadDoesNotKeepTheAssignments(t *testing.T) {
 }
 
 func TestTrialsOfAFullFleetWithRestartsTakeOneTurn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, utilization := range []float64{0.76, 0.8} {
 		t.Run(fmt.Sprint(utilization), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 func startUpload(f *fleet, options string) (rolloutID uint64) {
@@ -15,6 +17,7 @@ func startUpload(f *fleet, options string) (rolloutID uint64) {
 }
 
 func TestRenewedUploadOutlastsALeaderChangeAndCommitsOnceRegistered(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, options := range []string{"", "urgent: true withdraw_sites: true", "stage_only: true"} {
 		f := newFleet(t, true)
 		rolloutID := startUpload(f, options)

@@ -101,6 +101,7 @@ func TestShortLoadCutsOverInOneStepAboveHalfUtilization(t *testing.T) {
 }
 
 func TestQueueCoversAStepThatHasNoWavesAndNoSpareSlots(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	pinned := newLoadOptions(0.6, 1)
 	pinned.workerCounts, pinned.loadTime, pinned.pinnedShare = slices.Repeat([]int{10}, 4), 2*time.Second, 1
 	for name, test := range map[string]struct {
@@ -168,6 +169,7 @@ func TestStagingDuringPendingCutoverKeepsThePreloadedWorkers(t *testing.T) {
 }
 
 func TestUndoDuringCanaryIsImmediate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newLoadedFleet(t, newLoadOptions(0.62, 0.1))
 	f.execute(`start_rollout {version: "v2" options {canary_share: 0.01 bake {seconds: 600}}}`)
 	f.runFor(2 * time.Minute)
@@ -218,6 +220,7 @@ func TestSiteThatStillLoadsTheCurrentVersionGivesUpOnlyItsShare(t *testing.T) {
 }
 
 func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	options := newLoadOptions(0.6, 1)
 	options.loadTime = restartTime
 	f := newLoadedFleet(t, options)
@@ -236,6 +239,7 @@ func TestLoadThatFitsNoPlanStallsWithAdvice(t *testing.T) {
 }
 
 func TestPreloadEndsWhenLoadNeedsTheWorkers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	options := newLoadOptions(0.4, 1)
 	options.loadTime = 10 * time.Minute
 	f := newLoadedFleet(t, options)

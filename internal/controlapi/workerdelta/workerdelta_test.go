@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gulmora/gulmora/internal/controlapi/workerdelta"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -90,6 +91,7 @@ func drawNextList(random *rand.Rand, base workerdelta.List) workerdelta.List {
 }
 
 func TestDeltaRestoresAnyChangeAndKeepsItsBase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	sent, received := workerdelta.List{ID: 1}, workerdelta.List{ID: 1}
 	for range 2000 {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 )
 
@@ -26,6 +27,7 @@ func measureMeanAndCV(sample func() float64) (mean, cv float64) {
 }
 
 func TestDistributionsHaveTheConfiguredMoments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := newRandom()
 	for _, expectedCV := range []float64{0, 0.5, 1.1, 13} {
 		mean, cv := measureMeanAndCV(func() float64 { return sampleUnitGamma(random, expectedCV) })

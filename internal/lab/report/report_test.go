@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
 	"github.com/gulmora/gulmora/internal/lab/checker"
 	"github.com/gulmora/gulmora/internal/lab/history"
@@ -216,6 +217,7 @@ func TestSummariesGiveTheSameReportAsHistories(t *testing.T) {
 }
 
 func TestSummaryOfTwelveMinutesIsUnderOneMegabyte(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random, observed := rand.New(rand.NewPCG(1, 2)), newSummary(summaryBucketWidth)
 	for offset := time.Duration(0); offset < 12*time.Minute; offset += time.Duration(random.ExpFloat64() * float64(time.Millisecond)) {
 		site := core.SiteName("site0")

@@ -42,6 +42,7 @@ func TestCommittedScenariosAreValid(t *testing.T) {
 }
 
 func TestFaultSuiteCoversEveryKindInEveryPhase(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	paths, err := filepath.Glob("../../../scenarios/faults/*.yaml")
 	require.NoError(t, err)
 	phases := make(map[fault.Kind][]Event)

@@ -112,6 +112,7 @@ func TestBucketSchedulesExactlyItsRate(t *testing.T) {
 }
 
 func TestDelayIsAccurateInEachDirection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newTestNetwork(t)
 	network.SetLinkDelay("a", "b", 125*time.Millisecond, 0)
@@ -167,6 +168,7 @@ func TestCapsAreAccurateAndSharedBetweenProxies(t *testing.T) {
 }
 
 func TestWindowLimitsThroughput(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	network := newTestNetwork(t)
 	network.SetLinkDelay("a", "b", 100*time.Millisecond, 0)

@@ -69,6 +69,7 @@ func TestFineTuneIsEncodedOnceAgainstTheBestBase(t *testing.T) {
 }
 
 func TestSiteWithoutTheBaseGetsBlocksThatNeedNone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
 		first := fleet.storeBases(fleet.addWorkers("b", 1)...)
 		fleet.startRollout()

@@ -35,6 +35,7 @@ func deriveModel(t *testing.T, base testModel, content string) testModel {
 }
 
 func TestOwnerThatReachesOnlyAnEmptyOriginIsReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(_ *testing.T, fleet *testFleet, origin *testNode) {
 		workers := fleet.addWorkers("b", 8)
 		for _, isolated := range []*testNode{workers[0], fleet.addNode("empty", core.RoleOrigin, "c")} {
@@ -47,6 +48,7 @@ func TestOwnerThatReachesOnlyAnEmptyOriginIsReplaced(t *testing.T) {
 }
 
 func TestOwnerWithoutWideAreaLinkIsReplaced(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, rank := range map[string]int{"owner of the manifest": 0, "other owner": 1} {
 		t.Run(name, func(t *testing.T) {
 			runWithFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
@@ -81,6 +83,7 @@ func TestBlockRestoredBetweenPollsIsAnnouncedAgain(t *testing.T) {
 }
 
 func TestUnreadableBaseFileIsRepaired(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithCodingFleet(t, func(t *testing.T, fleet *testFleet, _ *testNode) {
 		worker, base := fleet.storeBases(fleet.addWorkers("b", 1)...)[0], fleet.bases[1]
 		stored, _ := worker.store.Lookup(base.manifest.Digest())

@@ -41,6 +41,7 @@ func TestConnectionsOpenBeforeARollout(t *testing.T) {
 }
 
 func TestLargeBlocksAreStreamedInSegments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(t *testing.T, fleet *testFleet, origin *testNode) {
 		fleet.model = generateModel(t, synthetic.Options{Size: 20_000_001, Seed: 2}, 1<<20)
 		origin.storeModel(fleet.model)
@@ -177,6 +178,7 @@ func TestFullDiskIsReportedAndDoesNotBlockTheSite(t *testing.T) {
 }
 
 func TestWorkerThatCorruptsItsWritesDoesNotBlockTheSite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFleet(t, func(_ *testing.T, fleet *testFleet, _ *testNode) {
 		workers := fleet.addWorkers("b", 4)
 		workers[0].disk.SetFaults(faultdisk.Faults{CorruptWrites: true})

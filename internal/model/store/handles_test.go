@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -47,6 +48,7 @@ func (limitedFile) Sync() error {
 }
 
 func TestOpenFilesDoNotGrowWithTheVersionCount(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	directory, fileSystem := t.TempDir(), &limitedDisk{}
 	fileSystem.availableCount.Store(200)
 	s := openStore(t, directory, store.Options{FS: fileSystem})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
 	"github.com/gulmora/gulmora/internal/model/store"
@@ -45,6 +46,7 @@ func (f meteredFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func TestRehashesOfAllVersionsShareOneBufferLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	directory := t.TempDir()
 	s := openStore(t, directory, store.Options{})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -77,6 +78,7 @@ func TestQuotaIsChargedOnlyForNewBytes(t *testing.T) {
 }
 
 func TestCorruptSharedDataIsRepairedInEveryVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	older, newer := buildRelatedModels(t)
 	for name, createDirectory := range map[string]func(*testing.T) string{"files": (*testing.T).TempDir, "ranges": createCloningDirectory} {
 		t.Run(name, func(t *testing.T) {
@@ -102,6 +104,7 @@ func TestCorruptSharedDataIsRepairedInEveryVersion(t *testing.T) {
 
 // Writing them again would modify the base's file, and so restart its engine.
 func TestFailedSyncKeepsTheBlocksOfLinkedFiles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	directory, fileSystem := t.TempDir(), faultdisk.New()
 	if disk.CanClone(fileSystem, directory) {
 		t.Skip("this file system uses clones instead of links")

@@ -93,6 +93,7 @@ func TestLatestAddressAppliesUntilANameserverContradictsIt(t *testing.T) {
 }
 
 func TestPrefetchWaitsForASlowLookup(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	server := resolvertest.StartNameserver(t, resolvertest.Behavior{Addresses: loopbackAddresses, Delay: staleDelay})
 	server.SetAsDefault(t)
 	var resolver Resolver

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 )
 
 func TestBlockedLogDropsLinesAndReportsTheirCount(t *testing.T) {
@@ -38,6 +39,7 @@ func TestBlockedLogDropsLinesAndReportsTheirCount(t *testing.T) {
 }
 
 func TestNodeLogsAndExitsWhileItsLogReaderIsStopped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const childVariable = "GULMORA_TEST_HAS_BLOCKED_LOG"
 	if os.Getenv(childVariable) != "" {
 		startOrigin(t)

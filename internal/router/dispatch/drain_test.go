@@ -67,6 +67,7 @@ func TestUnexpectedlySlowTargetCausesNoGapAndTheStreamStillMoves(t *testing.T) {
 }
 
 func TestWorkersEmptyOneAfterAnotherAtTheRateOfTheTargetsPrefill(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const slotCount, tokenCount = 20, 600
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		sources := []*testEngine{f.addEngine(slotCount, digest1), f.addEngine(slotCount, digest1), f.addEngine(slotCount, digest1)}

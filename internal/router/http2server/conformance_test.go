@@ -49,6 +49,7 @@ func TestH2spec(t *testing.T) {
 }
 
 func TestConcurrentBodiesExceedConnectionWindow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	url := "http://" + startEchoServer(t).String()
 	transport := &http.Transport{Protocols: &http.Protocols{}, MaxConnsPerHost: 1}
 	transport.Protocols.SetUnencryptedHTTP2(true)

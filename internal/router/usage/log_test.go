@@ -17,6 +17,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/net/pki"
 )
 
@@ -90,6 +91,7 @@ func TestRecordsWaitForAFullDiskAndAreSynced(t *testing.T) {
 }
 
 func TestEveryRecordIsWrittenWholeOrCountedAsLost(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const recordCount = 70
 	for _, capacity := range []int{0, 2 * maxUnwrittenSize} {
 		bubble.Run(t, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
@@ -316,6 +317,7 @@ func (s *simulation) requireConvergence() {
 }
 
 func TestRandomHistoriesKeepTheInvariantsAndConverge(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	actionCounts := map[Action]int{}
 	for seed := range uint64(1000) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

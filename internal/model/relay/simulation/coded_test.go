@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
 )
 
 // The fleet of scenarios/performance/site-cap.yaml, whose plain floor is 112 s.
 func TestCodedRolloutStaysNearItsWireFloor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const blockCount, blockBytes, siteBandwidth = 4273, 64 << 10, 20 * units.Mbit
 	for name, getWireBytes := range map[string]func(block int) int{

@@ -57,6 +57,7 @@ func TestSitesEqualizeWithoutOriginSiteAndResumeWithOneCopy(t *testing.T) {
 }
 
 func TestUnchangedBlocksAreNotTransferred(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := rolloutCase{prepare: func(fleet *simulation.Fleet) {
 		for _, worker := range fleet.ListRunningWorkers() {
@@ -81,6 +82,7 @@ func TestVerySlowLinksDoNotCollapse(t *testing.T) {
 }
 
 func TestOwnerThatOnlyUploadsSlowlyIsBypassed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	fleet := rolloutCase{sizes: makeSizes(4, 5)}.startRollout(6)
 	fleet.RunFor(floor / 2)

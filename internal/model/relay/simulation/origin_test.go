@@ -26,6 +26,7 @@ func newIdleFleet(workerCount int) *simulation.Fleet {
 }
 
 func TestEmptyOriginsRefillFromAnySingleWorker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, holder := range []struct{ siteIndex, rank int }{{0, 0}, {0, 19}, {3, 2}, {3, 17}} {
 		t.Run(fmt.Sprintf("%+v", holder), func(t *testing.T) {

@@ -54,6 +54,7 @@ func requireSingleExport(t *testing.T, fleet *simulation.Fleet) {
 }
 
 func TestRestartOfRelayWorkersCostsAboutOneSecond(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	type role struct {
 		name      string

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/model/relay/simulation"
 )
@@ -204,6 +205,7 @@ var rolloutCases = []rolloutCase{
 
 // Simulated time does not depend on the machine, so these ratios are reproducible.
 func TestRolloutStaysNearFloor(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, testCase := range rolloutCases {
 		for seed := range *seedCount {

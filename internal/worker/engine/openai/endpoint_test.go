@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
 )
@@ -37,6 +38,7 @@ func TestClosedSocketIsDetectedWhileItsFileRemains(t *testing.T) {
 
 // When its engine core dies, vLLM closes its listener, and waits for a /collective_rpc that it never answers.
 func TestControlCallFailsWhenTheServerClosesItsListener(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	weights := enginetest.Files{mockserver.TokenFile: []byte("a")}.StageComplete(t, enginetest.OpenStore(t))
 	running := loadInstance(t, newTestEngine(t, mockserver.GetCommand()...), weights).process
 	listener, socket := listenOnSocket(t)

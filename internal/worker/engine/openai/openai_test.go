@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core/expectedfailure"
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -100,6 +101,7 @@ func TestLlamaServerNeverKeepsCorruptWeights(t *testing.T) {
 }
 
 func TestBytesThatChangeDuringAStartAreNeverServed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Each script takes the version's file as $0, and the server's command after it.
 	const corrupt = `sleep 0.3; touch -r "$0" "$TIMES"; printf b 1<>"$0"; touch -r "$TIMES" "$0"; `
 	for expected, script := range map[string]string{

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/worker/engine"
@@ -177,6 +178,7 @@ func newRecordingClient(t *testing.T) (*mockClient, chan receivedRequest) {
 }
 
 func TestEngineErrorsKeepTheirStatusAndStayOutOfTheMessage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const failed, invalid = workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, workerv1.ErrorCode_ERROR_CODE_INVALID_REQUEST
 	for _, test := range []struct {
 		status         int
