@@ -84,7 +84,7 @@ func TestRouterOutsideTheRegionRefusesItsKey(t *testing.T) {
 }
 
 func TestSiteWhoseRoutersDisagreeProcessesNoRegionalRequest(t *testing.T) {
-	runWithRegions(t, func(t *testing.T, fleet regionalFleet) {
+	runWithRegions(t, func(_ *testing.T, fleet regionalFleet) {
 		paris, _ := fleet.addSite("paris", 1)
 		berlin, _ := fleet.addSite("berlin", 4)
 		fleet.regions["berlin"] = "us"

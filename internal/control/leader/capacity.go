@@ -39,6 +39,8 @@ func (a assessment) listCapacityBlockers() (blockers []blocker) {
 	switch {
 	case plan.AwaitsConfirmation:
 		return append(blockers, a.newConfirmationBlocker())
+	case plan.StalledRegion != "" && stallReason != planner.StallNone:
+		return append(blockers, a.newRegionBlocker(plan.StalledRegion))
 	case stallReason == planner.StallConfirmation:
 		return append(blockers, a.newConfirmationLoadBlocker())
 	case stallReason == planner.StallLoad:

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -47,7 +48,11 @@ type fleetDemand struct {
 	// busyRouterCount is the number of routers that have open streams.
 	busyRouterCount int
 	cutoverQueue    cutoverQueue
+	regions         map[core.RegionName]*regionDemand
 }
+
+// listRegions returns the regions that had an API key at the latest sample, sorted.
+func (d *fleetDemand) listRegions() []core.RegionName { return slices.Sorted(maps.Keys(d.regions)) }
 
 // getStreamCount returns the concurrent streams that all clients need.
 func (d *fleetDemand) getStreamCount() float64 {
@@ -140,12 +145,7 @@ func (l *leader) sampleDemand(now clock.Instant) {
 		siteReport := l.getSiteView(site, now).report
 		kvSlots, activeStreams = kvSlots+max(siteReport.GetKvSlots(), siteReport.GetActiveStreams()), activeStreams+siteReport.GetActiveStreams()
 		for _, report := range l.listRouterReports(site, now) {
-			addCounts(sample.CohortCounts[:], report.GetLoad().GetCohortStreamCounts())
-			addCounts(sample.YoungerCounts[:], report.GetLoad().GetYoungerStreamCounts())
-			if queuedCount := report.GetLoad().GetQueuedCount(); queuedCount > 0 {
-				sample.QueuedCount += float64(queuedCount)
-				addCounts(sample.WaitingCounts[:], report.GetLoad().GetCohortWaitingCounts())
-			}
+			addLoadReport(&sample, report.GetLoad())
 			addCounts(requestRates, report.GetLoad().GetCohortRequestRates())
 			if len(report.GetLoad().GetCohortStreamCounts()) > 0 {
 				l.demand.busyRouterCount++
@@ -165,6 +165,7 @@ func (l *leader) sampleDemand(now clock.Instant) {
 		elapsed = math.MaxInt64 // The earlier samples were incomplete.
 	}
 	l.demand.AddSample(&sample, elapsed)
+	l.sampleRegionalDemand(now, elapsed)
 	l.demand.cutoverQueue.recordSample(sample.QueuedCount, now)
 	weight := -math.Expm1(-elapsed.Seconds() / streamSizeTimeConstant.Seconds())
 	l.demand.kvSlots += weight * (float64(kvSlots) - l.demand.kvSlots)
@@ -175,6 +176,15 @@ func (l *leader) sampleDemand(now clock.Instant) {
 // awaitsFirstReports reports whether running routers may not have found this leader yet.
 func (l *leader) awaitsFirstReports(now clock.Instant) bool {
 	return now.Sub(l.electedAt) < reportLifetime
+}
+
+func addLoadReport(sample *planner.LoadSample, report *controlv1.LoadReport) {
+	addCounts(sample.CohortCounts[:], report.GetCohortStreamCounts())
+	addCounts(sample.YoungerCounts[:], report.GetYoungerStreamCounts())
+	if queuedCount := report.GetQueuedCount(); queuedCount > 0 {
+		sample.QueuedCount += float64(queuedCount)
+		addCounts(sample.WaitingCounts[:], report.GetCohortWaitingCounts())
+	}
 }
 
 // addCounts adds each count to the sum with its index.

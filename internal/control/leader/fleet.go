@@ -50,11 +50,13 @@ func (a assessment) measureFleet() *measuredFleet {
 		fleet.applyNewerCapacity(site, a.getSiteView(site.Site, a.now).renewal.GetCapacity())
 		a.demand.limitSlotsByKVMemory(fleet.Workers[firstIndex:])
 		measured := fleet.applyRouterReports(firstIndex, a.listRouterReports(site.Site, a.now))
+		measured.Region = site.Regions.GetRegion()
 		measured.OccupiedSlots = float64(a.getSiteView(site.Site, a.now).report.GetActiveStreams())
 		measured.HasLoadedIncoming = a.getSiteProgress(site.Name).readySlots > 0
 		measured.HasServedIncoming = state.IsRollback(a.rollout) && a.hasSiteServed(site.Name)
 		fleet.Sites = append(fleet.Sites, measured)
 	}
+	fleet.Regions = a.listPlannedRegions(&fleet.Fleet)
 	a.demand.limitPrefill(&fleet.Fleet, len(desired.GetAssignments()) > 0 && !a.awaitsFirstReports(a.now), a.now)
 	a.progress.retries.markRetries(fleet, a.progress.isStalled, a.now)
 	a.markUnconfirmedWorkers(fleet)
@@ -75,6 +77,7 @@ func (f *measuredFleet) applyRouterReports(firstIndex int, reports []*controlv1.
 		f.QueueTimeout = min(f.QueueTimeout, report.GetLoad().GetQueueTimeout().AsDuration())
 		for role, version := range f.versions {
 			site.StreamCounts[role] += countVersionStreams(report.GetLoad(), version)
+			site.RegionalStreamCounts[role] += countVersionStreams(report.GetLoad().GetRegional(), version)
 		}
 		for index := range workers {
 			workers[index].UnmovableStreamCount += float64(report.GetUnmovableStreamCounts()[f.workerNames[firstIndex+index]])

@@ -71,11 +71,11 @@ func (c *Coordinator) CheckOutage(command *controlv1.Command) error {
 // checkLastWorker returns an error if withdrawn has the last workers that serve version, or any version if that is nil.
 func (l *leader) checkLastWorker(withdrawn withdrawal, version *controlv1.Version) error {
 	switch {
-	case l.isServingWithout(withdrawn, version):
-		return nil
+	case l.isServingWithout(withdrawn, version, ""):
+		return l.checkRegionalOutage(withdrawn, version)
 	case len(l.state.ListHolders()) > 0 && l.awaitsFirstReports(l.readClock()):
 		return errReportsPending
-	case !l.isServingWithout(withdrawal{}, version):
+	case !l.isServingWithout(withdrawal{}, version, ""):
 		return nil
 	case version == nil:
 		return RejectionError{errLastCapacity}
@@ -115,8 +115,8 @@ func (c *Coordinator) CheckOriginRemoval(command *controlv1.Command, readyOrigin
 	return nil
 }
 
-// isServingWithout reports whether some site keeps a running router and a worker that has version loaded, or any version if that is nil.
-func (l *leader) isServingWithout(withdrawn withdrawal, version *controlv1.Version) bool {
+// isServingWithout reports whether some site that region permits keeps a running router and a worker that has version loaded, or any version if that is nil.
+func (l *leader) isServingWithout(withdrawn withdrawal, version *controlv1.Version, region core.RegionName) bool {
 	now := l.readClock()
 	isInService := func(member *controlv1.Member) bool { return !member.GetDrained() && !withdrawn.nodes[member.GetName()] }
 	isServingRouter := func(router string) bool {
@@ -128,7 +128,7 @@ func (l *leader) isServingWithout(withdrawn withdrawal, version *controlv1.Versi
 		})
 	}
 	return slices.ContainsFunc(l.state.ListSites(), func(site state.Site) bool {
-		return !site.IsDrained && !withdrawn.sites[site.Name] &&
+		return !site.IsDrained && !withdrawn.sites[site.Name] && region.Permits(site.Regions.GetRegion()) &&
 			slices.ContainsFunc(site.Routers, isServingRouter) && slices.ContainsFunc(l.listSiteWorkers(site, now), isServingWorker)
 	})
 }

@@ -107,7 +107,7 @@ func (a assessment) hasRecovered(site state.Site) bool {
 // areSitesNeeded reports whether the other live sites cannot commit, or are overloaded while the rollout stalls.
 func (a assessment) areSitesNeeded(withdrawnSites []string) bool {
 	remaining := a.gate.SelectSites(func(site state.SiteGate) bool { return !slices.Contains(withdrawnSites, site.Name) })
-	return !remaining.CoversFleet() || a.progress.isStalled && a.estimateStreamCount() > a.sumRunningSlots(remaining)
+	return !remaining.CoversFleet() || a.progress.isStalled && (a.estimateStreamCount() > a.sumRunningSlots(remaining) || a.explainRegionalOverload(remaining, 1) != "")
 }
 
 // listStuckSites returns the sites that block the gate and make no progress. It is empty while
@@ -145,12 +145,17 @@ func (a assessment) explainRefusedWithdrawal() string {
 	if streamCount, slotCount := a.estimateStreamCount(), a.sumRunningSlots(remaining); streamCount > maxWithdrawalUtilization*slotCount {
 		return fmt.Sprintf("the sites that pass the gate have %.0f running slots for %.0f open streams", slotCount, streamCount)
 	}
-	return ""
+	return a.explainRegionalOverload(remaining, maxWithdrawalUtilization)
 }
 
-// estimateStreamCount returns the slots that all clients need. The open requests of a version that hangs or is slow overstate that.
+// estimateStreamCount returns the slots that all clients need.
 func (a assessment) estimateStreamCount() float64 {
-	switch streamCount, outgoing := a.demand.getStreamCount(), a.reviewOutgoing(); {
+	return a.discountStreamCount(a.demand.getStreamCount())
+}
+
+// discountStreamCount returns the slots that the clients of streamCount open requests need. A version that hangs or is slow overstates that.
+func (a assessment) discountStreamCount(streamCount float64) float64 {
+	switch outgoing := a.reviewOutgoing(); {
 	case outgoing.IsHung:
 		return 0
 	case outgoing.HasSlowTokens && state.IsRollback(a.rollout):

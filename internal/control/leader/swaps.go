@@ -74,7 +74,7 @@ func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 			return !controlapi.FindMember(desired.GetRegistry(), router).GetDrained() && l.findRunningView(router, now) != nil
 		})
 		for _, reported := range l.listSiteWorkers(site, now) {
-			worker := swapcheck.Worker{Member: reported.member, Report: reported.report}
+			worker := swapcheck.Worker{Member: reported.member, Report: reported.report, Region: site.Regions.GetRegion()}
 			if isReachable && !controlapi.IsDrained(desired.GetRegistry(), reported.member) {
 				worker.Slots = float64(reported.member.GetSlots())
 			}
@@ -82,6 +82,10 @@ func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 		}
 	}
 	fleet.StreamCount, fleet.SlackShare = max(l.demand.SumDemand(core.GetAllCohorts()).GetStreamCount(), occupiedSlots), l.config.CapacitySlack
+	fleet.RegionalStreamCounts = map[core.RegionName]float64{}
+	for region, demand := range l.demand.regions {
+		fleet.RegionalStreamCounts[region] = demand.getStreamCount()
+	}
 	return fleet
 }
 

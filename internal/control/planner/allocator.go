@@ -84,7 +84,9 @@ func (a allocator) releaseEarly(isEligible func(*Worker) bool) {
 		return
 	}
 	slots := a.getEarlyReleaseSlots()
-	for worker := range a.newPool(Outgoing, 1, isEligible).releaseWorkers {
+	pool := a.newPool(Outgoing, 1, isEligible)
+	pool.regionBudgets = a.listRegionBudgets(Outgoing, 1) // advanceRegions decides whether a region's requests can wait.
+	for worker := range pool.releaseWorkers {
 		a.assignIncoming(worker)
 		slots -= worker.Slots
 		if slots <= 0 {

@@ -42,6 +42,12 @@
 // A forced step replaces a forecast that does not fit, or that protects the requests of a version that hangs: some
 // workers reload although Outgoing needs them, and one wave follows. No wave commits before a worker has loaded Incoming.
 //
+// # Regions
+//
+// The requests of a regional API key are also a fleet of their own: the same planner runs on the region's workers and that demand.
+// It limits the workers that the fleet's plan may take from each version there, cuts each wave to the part that the region can
+// take, extends a preparation, and stalls the rollout if no waves fit the region.
+//
 // # Margins and cohorts
 //
 // Each version keeps a margin of slots above its streams. A shortage lasts until more

@@ -40,6 +40,8 @@ type Fleet struct {
 	// Workers are the running, undrained workers of the live sites.
 	Workers []Worker
 	Sites   []Site
+	// Regions has those whose API keys must be served throughout.
+	Regions []Region
 	// Cohorts has the cohorts that each version admits. Those of a pending wave are in two sets.
 	Cohorts [RoleCount]core.CohortSet
 	Load
@@ -62,6 +64,9 @@ type Site struct {
 	OccupiedSlots float64
 	// StreamCounts has the open streams of the site's clients.
 	StreamCounts [RoleCount]float64
+	// RegionalStreamCounts is the part of them that cannot leave Region.
+	RegionalStreamCounts [RoleCount]float64
+	Region               core.RegionName
 	// HasLoadedIncoming means that one of its workers has been ready for Incoming during this rollout.
 	HasLoadedIncoming bool
 	// HasServedIncoming means that the rollout is a rollback, and that the site has served its version before.

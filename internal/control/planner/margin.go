@@ -59,7 +59,8 @@ func (p *planner) getEarlyReleaseSlots() float64 { return max(1.5*minWaveShare*p
 func (p *planner) newPreferredMargin() margin {
 	result := p.newMinimalMargin(routineDelay)
 	slackRatio := 1 + min(p.SlackShare, maxIdleShareForSlack*(result.fleetRatio-1))
-	siteLossRatio := 1 / (1 - p.getSurvivableSiteShare())
+	// Slots elsewhere do not help a regional request, whose region has its own margin.
+	siteLossRatio := 1 + (1/(1-p.getSurvivableSiteShare())-1)*(1-p.getRegionalShare())
 	result.minRatio = max(result.minRatio,
 		slackRatio*getSufficientShare(p.getDividedDuration(), routineDelay),
 		siteLossRatio*getSufficientShare(p.reloadTime+siteLossDetectionTime.Seconds(), p.getQueueLimit()))

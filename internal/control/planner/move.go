@@ -16,6 +16,7 @@ func (a allocator) move(plan *Plan, step nextStep) {
 	case a.IsHeld:
 		a.growIncoming(a.getHoldSlotLimit())
 		a.restoreOutgoing(matchSingleResident)
+		a.restoreRegions()
 	case a.remaining.IsEmpty():
 		a.growIncoming(math.Inf(1))
 		a.keepReserve(Outgoing)
@@ -23,6 +24,7 @@ func (a allocator) move(plan *Plan, step nextStep) {
 		a.planWait(plan)
 	case step.isForced:
 		a.takeForcedSlots(step.forced)
+		a.advanceRegions(step)
 		plan.Wave = a.selectForcedWave(step.forced)
 	default:
 		a.growIncoming(a.getPreloadSlotLimit())
@@ -31,6 +33,7 @@ func (a allocator) move(plan *Plan, step nextStep) {
 		if step.forecast.needsEarlyRelease && a.isQueueShort() {
 			a.releaseEarly(matchVerified)
 		}
+		a.advanceRegions(step)
 		plan.Wave = a.selectWave(step.forecast)
 	}
 }
@@ -54,6 +57,7 @@ func (a allocator) planWait(plan *Plan) {
 		a.restoreOutgoing(matchFailedLoad)
 	} else {
 		a.restoreOutgoing(matchSingleResident)
+		a.restoreRegions()
 	}
 }
 

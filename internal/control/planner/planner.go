@@ -78,6 +78,8 @@ type Plan struct {
 	// Wave has the cohorts that should move from Outgoing to Incoming now.
 	Wave        core.CohortSet
 	StallReason StallReason
+	// StalledRegion, unless empty, is the only part of the fleet to which StallReason applies.
+	StalledRegion core.RegionName
 	// AwaitsConfirmation means that no wave should commit before a worker has confirmed Incoming.
 	AwaitsConfirmation bool
 	// UntriedSiteIndexes has the sites in which a worker must load Incoming before the first wave.
@@ -99,14 +101,17 @@ type planner struct {
 	// remaining has the cohorts that must still move, and order lists them.
 	remaining core.CohortSet
 	order     cohortOrder
-	// totalStreams is the demand of all cohorts.
-	totalStreams float64
+	// totalStreams is the demand of all cohorts, and remainingStreams what Incoming does not admit yet.
+	totalStreams, remainingStreams float64
 	// meanDuration is the seconds of a mean stream, and reloadTime those of one round of reloads.
 	meanDuration, reloadTime float64
 	// minLoadDuration is how long half of the current loads have already taken.
 	minLoadDuration time.Duration
 	stepTurnovers   [stepCount]float64
 	margin          margin
+	regions         []*regionPlanner
+	// regionKeptSlots is sumRegionKeptSlots before the plan.
+	regionKeptSlots float64
 }
 
 // nextStep is how the remaining cohorts would move.
@@ -121,8 +126,12 @@ type nextStep struct {
 func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	p := newPlanner(fleet, policy)
 	step, stallReason := p.chooseStep()
+	var stalledRegion core.RegionName
+	if region := p.findStalledRegion(); region != nil && stallReason == StallNone {
+		step, stallReason, stalledRegion = nextStep{}, region.stallReason, region.name
+	}
 	plan := Plan{
-		Workers: p.Workers, StallReason: stallReason,
+		Workers: p.Workers, StallReason: stallReason, StalledRegion: stalledRegion,
 		RoundCount: step.forecast.roundCount, TimeLeft: toDuration(step.forecast.seconds), Delay: toDuration(step.forecast.delay),
 	}
 	allocator := allocator{p}
@@ -136,6 +145,11 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	}
 	if len(plan.UntriedSiteIndexes) > 0 || p.awaitsSiteVerdict(plan.Wave) {
 		plan.Wave = core.CohortSet{}
+	}
+	if limited := p.limitWave(plan.Wave); limited != plan.Wave {
+		if plan.Wave = limited; limited.IsEmpty() {
+			allocator.unblockRegions()
+		}
 	}
 	plan.WorkersAtCommit = p.planDrainsAtCommit(plan.Wave)
 	return plan
@@ -158,10 +172,13 @@ func newPlanner(fleet *Fleet, policy Policy) *planner {
 	maxPrefillSlots := maxMeasuredPrefillShare * p.sumSlots(matchAll)
 	p.PrefillSlots, p.ColdPrefillSlots = min(p.PrefillSlots, maxPrefillSlots), min(p.ColdPrefillSlots, maxPrefillSlots)
 	p.totalStreams = p.SumDemand(core.GetAllCohorts()).GetStreamCount()
+	p.remainingStreams = p.totalStreams - p.SumDemand(p.Cohorts[Incoming]).GetStreamCount()
 	p.order, p.meanDuration, p.stepTurnovers = p.orderCohorts(), p.getMeanDuration(), p.computeStepTurnovers()
 	p.minLoadDuration = p.getMedianLoadPhase()
 	p.reloadTime = p.estimateReloadTime()
 	p.margin = p.newPreferredMargin()
+	p.regions = newRegionPlanners(fleet, policy)
+	p.regionKeptSlots = p.sumRegionKeptSlots()
 	return p
 }
 

@@ -24,6 +24,8 @@ type pool struct {
 	slowReloadTime float64
 	// siteCandidates has the workers that each site can give up, in order of preference.
 	siteCandidates [][]*Worker
+	// regionBudgets is indexed by site. A pool that keeps less than the version needs keeps the same share in each region.
+	regionBudgets []*regionBudget
 }
 
 func (a allocator) newPool(role Role, neededSlots float64, isEligible func(*Worker) bool) *pool {
@@ -38,6 +40,7 @@ func (a allocator) newPool(role Role, neededSlots float64, isEligible func(*Work
 		siteIncomingSlots: a.sumSlotsBySite(matchReadyOrArriving),
 		slowReloadTime:    math.Inf(1),
 		siteCandidates:    make([][]*Worker, len(a.Sites)),
+		regionBudgets:     a.listRegionBudgets(role, min(neededSlots/max(a.getNeededSlots(role), minDemand), 1)),
 	}
 	candidates := a.listWorkers(func(worker *Worker) bool {
 		return worker.Assignment == role && !worker.HasStaleReport && isEligible(worker)
@@ -93,7 +96,8 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 		if isReady && worker.Slots > p.spareReadySlots || isUseful && (worker.Slots > p.sparePlannedSlots || hasQueue) {
 			continue
 		}
-		if isReady && successor.canWaitFor(worker) {
+		budget := p.regionBudgets[worker.SiteIndex]
+		if !budget.canSpare(worker, isReady, isUseful) || isReady && !budget.lacksIncoming() && successor.canWaitFor(worker) {
 			continue
 		}
 		if !p.isSiteAtNeededShare(worker.SiteIndex) {
@@ -105,6 +109,7 @@ func (p *pool) releaseWorkers(yield func(*Worker) bool) {
 			return
 		}
 		successor.addWorker(worker)
+		budget.removeWorker(worker, isReady, isPlanned)
 		if worker.Assignment == Incoming {
 			p.siteIncomingSlots[worker.SiteIndex] += worker.Slots
 		}
@@ -150,6 +155,7 @@ func (p *pool) compareCandidates(first, second *Worker) int {
 	}
 	return cmp.Or(
 		p.compareReleaseCosts(first, second),
+		compareTrueFirst(p.role == Outgoing && p.regionBudgets[first.SiteIndex].lacksIncoming(), p.role == Outgoing && p.regionBudgets[second.SiteIndex].lacksIncoming()),
 		cmp.Compare(p.getSiteShare(second.SiteIndex), p.getSiteShare(first.SiteIndex)),
 		cmp.Compare(min(p.siteIncomingSlots[first.SiteIndex], 1), min(p.siteIncomingSlots[second.SiteIndex], 1)),
 		cmp.Compare(p.getFreeSlots(second.SiteIndex), p.getFreeSlots(first.SiteIndex)),

@@ -41,17 +41,19 @@ type preparer struct {
 	// requiredSlots do include it, because after the cutover further capacity takes a start.
 	requiredSlots float64
 	// targetSlots are started, and are at least requiredSlots.
-	targetSlots float64
+	targetSlots     float64
+	totalSlots      float64
+	regionPreparers []regionPreparer
 }
 
 // prepare lets spare workers take turns to start Incoming's engine, while all clients stay on Outgoing. It returns false, and changes
 // nothing, if the release needs no preparation, if enough workers are prepared, or if no further one can be.
 func (a allocator) prepare(plan *Plan, step nextStep) (isFinal bool) {
-	if !a.needsPreparation(plan.StallReason, step) {
+	if !a.needsPreparation(plan.StallReason, step) && !a.needsRegionalPreparation(plan.StallReason) {
 		return false
 	}
 	p := a.newPreparer()
-	preparation := p.estimatePreparation()
+	preparation := p.extendPreparation(p.estimatePreparation())
 	if preparation.AwaitsWake = preparation.RoundCount == 0 && p.canTryWake(); !preparation.IsRunning() {
 		return false
 	}
@@ -62,8 +64,9 @@ func (a allocator) prepare(plan *Plan, step nextStep) (isFinal bool) {
 		p.tryWakes(math.Inf(1))
 	default:
 		p.tryWakes(math.SmallestNonzeroFloat64)
-		p.startEngines()
-		p.returnPreparedWorkers(min(p.getMissingSlots(), sumWorkerSlots(p.listCandidates())))
+		p.startEngines(p.getReadySpareSlots())
+		regionalSlots := p.prepareRegions()
+		p.returnPreparedWorkers(min(max(p.getMissingSlots(), regionalSlots), sumWorkerSlots(p.listCandidates())))
 	}
 	*plan = Plan{Workers: a.Workers, Preparation: preparation, RoundCount: 1, TimeLeft: preparation.TimeLeft + p.getSwitchDuration()}
 	return true
@@ -91,6 +94,7 @@ func (a allocator) newPreparer() *preparer {
 		restarting.reloadTime = max(restarting.reloadTime, worker.LoadDuration.Seconds())
 	}
 	p := &preparer{allocator: a, keptSlots: a.newMinimalMargin(routineDelay).getSlots(demand), requiredSlots: restarting.newPreferredMargin().getSlots(demand)}
+	p.totalSlots, p.regionPreparers = totalSlots, a.newRegionPreparers()
 	if totalSlots-p.keptSlots < a.getLargestWorkerSlots(matchAll) {
 		p.keptSlots = max(a.newFallbackMargin().getSlots(demand), demand*(1+minSlackShare))
 	}
@@ -124,7 +128,8 @@ func (p *preparer) listCandidates() []*Worker {
 	unprepared := p.listWorkers(func(worker *Worker) bool {
 		// A transfer that outlasts a whole start may never end.
 		isUsable := matchVerified(worker) || worker.States[Incoming] == StateIncomplete && !hasLoaded
-		return worker.Assignment == Outgoing && worker.isPlanned(Outgoing) && !worker.isPrepared() && isUsable && (worker.IsRetry || !isBarred[worker.SiteIndex])
+		return worker.Assignment == Outgoing && worker.isPlanned(Outgoing) && !worker.isPrepared() && isUsable && (worker.IsRetry || !isBarred[worker.SiteIndex]) &&
+			p.canEverStart(worker)
 	})
 	if sleeping := slices.DeleteFunc(slices.Clone(unprepared), func(worker *Worker) bool { return !worker.CanSleep }); len(sleeping) > 0 || p.ShouldWithdraw {
 		return sleeping
@@ -207,9 +212,9 @@ func (p *preparer) relieveOutgoing() (isShort bool) {
 	return true
 }
 
-// startEngines gives Incoming the workers that Outgoing can spare now, evenly over the sites. A site that has the files before
+// startEngines gives Incoming up to spareSlots, evenly over the sites. A site that has the files before
 // the others takes only its share of the spare slots, so that its requests do not spill over the links that carry the transfer.
-func (p *preparer) startEngines() {
+func (p *preparer) startEngines(spareSlots float64) {
 	candidates := p.listCandidates()
 	isTransferring := p.IsBlocked && slices.ContainsFunc(candidates, func(worker *Worker) bool { return !matchVerified(worker) })
 	queues := p.queueBySite(candidates)
@@ -221,7 +226,7 @@ func (p *preparer) startEngines() {
 			compareTrueFirst(first[0].IsRetry, second[0].IsRetry), compareTrueFirst(startedSlots[a] == 0, startedSlots[b] == 0),
 			cmp.Compare(servingSlots[b]/totalSlots[b], servingSlots[a]/totalSlots[a]), cmp.Compare(startedSlots[a]/totalSlots[a], startedSlots[b]/totalSlots[b]))
 	}
-	spareSlots, missingSlots, keptShare := p.getReadySpareSlots(), p.getMissingSlots(), p.keptSlots/p.sumSlots(matchAll)
+	missingSlots, keptShare, regionBudgets := p.getMissingSlots(), p.keptSlots/p.sumSlots(matchAll), p.listStartBudgets()
 	for len(queues) > 0 {
 		index := 0
 		for other := range queues {
@@ -232,8 +237,9 @@ func (p *preparer) startEngines() {
 		worker := queues[index][0]
 		site := worker.SiteIndex
 		isSiteDone := missingSlots <= 0 && startedSlots[site] > 0 || isTransferring && servingSlots[site] <= keptShare*totalSlots[site]
-		if !isSiteDone && worker.Slots <= spareSlots {
+		if !isSiteDone && worker.Slots <= spareSlots && regionBudgets[site].canSpare(worker, true, false) {
 			p.assignIncoming(worker)
+			regionBudgets[site].removeWorker(worker, true, false)
 			spareSlots, missingSlots = spareSlots-worker.Slots, missingSlots-worker.Slots
 			servingSlots[site], startedSlots[site] = servingSlots[site]-worker.Slots, startedSlots[site]+worker.Slots
 		}

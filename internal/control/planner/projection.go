@@ -137,6 +137,7 @@ func (j *projection) releaseWorkers(now, incomingSlots float64) {
 	neededSlots := j.outgoingStreams
 	if outgoingDemand := j.getOutgoingDemand(); outgoingDemand > 0 || j.movedDemand == 0 {
 		neededSlots = j.margin.getSlotsForOpenStreams(outgoingDemand, j.outgoingStreams) + getSharedNeed(j.margin.getSlots(j.movedDemand), incomingSlots, j.sharedSlots)
+		neededSlots = max(neededSlots, j.regionKeptSlots*outgoingDemand/max(j.remainingStreams, minDemand))
 	} else if neededSlots < lastStreamProbability {
 		neededSlots = 0
 	}

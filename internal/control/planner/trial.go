@@ -40,7 +40,9 @@ func (p *planner) isSiteCold(siteIndex int) bool {
 
 // listRequiredTrials returns the untried sites that the first wave must wait for. A rollback does not wait for those that have served Incoming.
 func (p *planner) listRequiredTrials() []int {
-	return slices.DeleteFunc(p.listUntriedSites(), func(index int) bool { return p.Sites[index].HasServedIncoming })
+	indexes := slices.DeleteFunc(p.listUntriedSites(), func(index int) bool { return p.Sites[index].HasServedIncoming })
+	untriableIndexes := p.listUntriableSites(indexes)
+	return slices.DeleteFunc(indexes, func(index int) bool { return slices.Contains(untriableIndexes, index) })
 }
 
 // isOnTrial reports whether worker is loading Incoming, and is not so late that another worker of its site should try.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -25,6 +26,8 @@ type Fleet struct {
 	Workers []Worker
 	// StreamCount is the load, and SlackShare the share by which the slots should exceed it.
 	StreamCount, SlackShare float64
+	// RegionalStreamCounts has the part of the load that cannot leave each region.
+	RegionalStreamCounts map[core.RegionName]float64
 	// IsRollingOut means that a rollout or a rollback is in progress.
 	IsRollingOut bool
 	// HasCutoverQueue means that StreamCount may include a queue that reloads have caused.
@@ -36,7 +39,8 @@ type Worker struct {
 	Member *controlv1.Member
 	Report *controlv1.WorkerReport
 	// Slots is 0 for a drained worker, and in a site whose running routers are all drained.
-	Slots float64
+	Slots  float64
+	Region core.RegionName
 }
 
 // Job holds the timers of one leader. The zero value is ready.
@@ -49,7 +53,7 @@ type Job struct {
 	// waits runs for each row for which a swapped engine waits.
 	waits timerSet[rowKey]
 	// overload runs while the load needs the reference workers, by the timeout after which one returns to service.
-	overload timerSet[time.Duration]
+	overload timerSet[overloadKey]
 	// gateBlocks runs for each reference worker whose site meets the gate only with it.
 	gateBlocks timerSet[gateKey]
 	// selectableAt is the earliest time at which a worker becomes a reference.

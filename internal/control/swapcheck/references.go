@@ -91,7 +91,12 @@ func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) 
 			names = append(names, name)
 		}
 	}
-	isOverloaded := len(j.references) > 0 && j.isOverloaded(fleet)
+	isOverloaded := map[core.RegionName]bool{}
+	for _, worker := range j.references {
+		for _, region := range fleet.listLoadRegions(worker) {
+			isOverloaded[region] = j.isOverloaded(fleet.selectRegion(region), region)
+		}
+	}
 	for _, worker := range slices.Backward(j.references) {
 		engine := worker.Report.GetReference()
 		isUseless := slices.ContainsFunc(scopes, func(scope *scopeView) bool {
@@ -100,17 +105,42 @@ func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) 
 		switch {
 		case isUseless || engine.GetError() != "" || j.isNeededBySite(fleet, worker):
 			names = append(names, worker.getName())
-		case isOverloaded && worker.Slots > 0:
+		case (isOverloaded[""] || isOverloaded[worker.Region]) && worker.Slots > 0:
 			// The next round counts its slots.
-			names, isOverloaded, j.selectableAt = append(names, worker.getName()), false, j.now.Add(reselectionDelay)
+			names, j.selectableAt = append(names, worker.getName()), j.now.Add(reselectionDelay)
+			isOverloaded[""], isOverloaded[worker.Region] = false, false
 		}
 	}
 	return names
 }
 
+// listLoadRegions returns the empty name, which stands for the whole load, and the region of worker if that has API keys.
+func (f Fleet) listLoadRegions(worker Worker) []core.RegionName {
+	if _, hasKeys := f.RegionalStreamCounts[worker.Region]; hasKeys {
+		return []core.RegionName{"", worker.Region}
+	}
+	return []core.RegionName{""}
+}
+
+// selectRegion returns the workers of region and the load that only they can serve, or f for the empty name.
+func (f Fleet) selectRegion(region core.RegionName) Fleet {
+	if region != "" {
+		f.StreamCount = f.RegionalStreamCounts[region]
+		f.Workers = slices.DeleteFunc(slices.Clone(f.Workers), func(worker Worker) bool { return worker.Region != region })
+	}
+	return f
+}
+
+type overloadKey struct {
+	region  core.RegionName
+	timeout time.Duration
+}
+
 // isOverloaded reports whether the serving workers have long lacked their slack, or are so full that requests are about to queue.
-func (j *Job) isOverloaded(fleet Fleet) bool {
-	hasLasted := func(timeout time.Duration) bool { return j.overload.renew(timeout, j.now) >= timeout }
+func (j *Job) isOverloaded(fleet Fleet, region core.RegionName) bool {
+	hasLasted := func(timeout time.Duration) bool {
+		return j.overload.renew(overloadKey{region, timeout}, j.now) >= timeout
+	}
 	slots := fleet.sumServingSlots()
 	isSaturated := !fleet.IsRollingOut && !fleet.HasCutoverQueue && slots < fleet.StreamCount+saturatedDeviationCount*math.Sqrt(fleet.StreamCount)
 	return slots < max((1+fleet.SlackShare)*fleet.StreamCount, 1) && hasLasted(overloadTimeout) || isSaturated && hasLasted(saturationTimeout)
@@ -135,11 +165,16 @@ func (j *Job) selectReferences(fleet Fleet, scopes []*scopeView) (selected []*Wo
 		return nil
 	}
 	sites, spareSlots := fleet.measureSites()
+	regionalSpareSlots := map[core.RegionName]float64{}
+	for region := range fleet.RegionalStreamCounts {
+		_, regionalSpareSlots[region] = fleet.selectRegion(region).measureSites()
+	}
 	for _, scope := range scopes {
 		candidates := scope.listReferenceCandidates()
 		for range scope.countMissingReferences(j.references) {
 			candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
-				return worker.Slots >= spareSlots || !sites[worker.Member.GetSite()].canSpare(worker) || slices.Contains(selected, worker)
+				regionalSlots, hasKeys := regionalSpareSlots[worker.Region]
+				return worker.Slots >= spareSlots || hasKeys && worker.Slots >= regionalSlots || !sites[worker.Member.GetSite()].canSpare(worker) || slices.Contains(selected, worker)
 			})
 			if len(candidates) == 0 {
 				break
@@ -147,6 +182,9 @@ func (j *Job) selectReferences(fleet Fleet, scopes []*scopeView) (selected []*Wo
 			worker := slices.MinFunc(candidates, sites.compareCandidates)
 			selected, spareSlots = append(selected, worker), spareSlots-worker.Slots
 			sites[worker.Member.GetSite()].addReference(worker)
+			if _, hasKeys := regionalSpareSlots[worker.Region]; hasKeys {
+				regionalSpareSlots[worker.Region] -= worker.Slots
+			}
 		}
 	}
 	return selected
