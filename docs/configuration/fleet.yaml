@@ -13,6 +13,10 @@ router: {model_name: gulmora}
 worker: {engine: {type: fake}}
 origin: {scrub_interval: 24h}
 
+# Only the sites that have a region (docs/regions.md). Their routers get it.
+sites:
+  - {name: east, region: us}
+
 nodes:
   # name, role, site and address are required. Names and sites have 1-63 letters, digits, ".", "_" or "-".
   - name: east-control

@@ -8,6 +8,8 @@
 role: control
 name: east-control
 site: east
+# Only for a router: its site's region.
+# region: us
 # The node's state. No two nodes may share one. Keep the configuration and the certificates outside it.
 data_dir: /var/lib/gulmora/east-control
 # Where others reach the node. If it is set, the node registers it, its site and its slots at each start.

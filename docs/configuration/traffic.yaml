@@ -45,6 +45,8 @@ conversations: {count: 10000, zipf_exponent: 1}
 client_ids: {fraction: 0, plain_key_fraction: 0, count: 100000, zipf_exponent: 1}
 # Starts every chat with a system message.
 system_prompt: false
+# The share of the main traffic to a site with a region that uses the key in regional_api_keys of the cluster file.
+regional_fraction: 0
 # Requests a second of one more client, which engines reject. No limit counts them.
 invalid_rate: 0
 # Clients that send one-token requests from site to site without a pause.

@@ -23,6 +23,8 @@ retained_versions: 3
 scrub_interval: 24h
 # After SIGTERM the worker refuses new streams, and waits this long for open ones. Routers resume the rest elsewhere.
 shutdown_timeout: 90s
+# Logs the ID of each request that arrives, for an audit of regions.
+log_requests: false
 
 engine:
   # Required: openai for a model server, or fake for synthetic tokens. The lab's default is fake.
