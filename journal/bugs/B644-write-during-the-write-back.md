@@ -1,24 +1,30 @@
 # B644: A write to a file during its write-back is found only at the next load or scrub
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** independent testing of f4f5eec8
-- **Tests:** the expected failure `TestDiskFileModifiedDuringTheWriteBackIsRepairedBeforeTheRelease` in `internal/model/store`
+- **Tests:** `TestDiskFileModifiedDuringTheWriteBackIsRepairedBeforeTheRelease` and `TestMemoryCopyStaysWhileTheDiskCorruptsItsWriteBack` in `internal/model/store`
 - **Changelog:** none
 - **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** A write by another program to a worker's files on its disk, before their write-back from memory has ended, is found only at the next load or scrub; an engine that first opens a large file after its load could read those bytes.
+- **Cost:** One more read and hash of each file, in the background. A checkpoint of one file that exceeds the page cache is read from the disk.
 
 ## Symptom
 
-As in [B643](B643-modified-disk-copy-replaces-memory-copy.md), but the other program writes before the worker's own last write. Every load still gets verified bytes.
+As in [B643](B643-modified-disk-copy-replaces-memory-copy.md), but the other program writes before the worker's own last write. Every load still gets verified bytes,
+but an engine that first opens a large file after the release of the memory copy could read the modified ones.
 
 ## Cause
 
 The worker's own writes change the same metadata.
 
-## Options
+## Fix
 
-| Option | Cost |
+Within a second of a file's last write, the write-back loop records its metadata, and then hashes it. A corrupt block is written again. The memory
+is released only while every file has such metadata, unchanged, and the engine's later checks compare with it. This also finds a disk that corrupts writes.
+
+## Rejected options
+
+| Option | Why not |
 | --- | --- |
-| Hash the files before the release | The next version waits for that memory, for up to 140 s at 140 GB and 1 GB/s. |
-| Hash them after the release | A second pass over each version, which competes with the next one's transfer. |
+| Hash all files before the release | The next version waits for that memory, for up to 140 s at 140 GB and 1 GB/s. |
+| Hash them after the release | The engine can read them meanwhile, and memory can no longer repair them. |
+| Compare the metadata before each of the worker's own writes | It misses a write that is concurrent with one. |

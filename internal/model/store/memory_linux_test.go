@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/file/disk"
 	"github.com/gulmora/gulmora/internal/lab/faultdisk"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -260,17 +260,69 @@ func TestModifiedDiskFileIsRepairedBeforeTheRelease(t *testing.T) {
 }
 
 func TestDiskFileModifiedDuringTheWriteBackIsRepairedBeforeTheRelease(t *testing.T) {
+	for name, releaseDelay := range map[string]time.Duration{"released at once": 0, "released later": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 1)
+			bubble.Run(t, func(t *testing.T) {
+				f := openMemoryStore(t)
+				version := stageModel(t, f.Store, m)
+				writeBlocks(t, version, m, 1)
+				time.Sleep(time.Minute)
+				f.overwriteDiskFile(t, m)
+				writeBlocks(t, version, m, listMissingBlocks(version)...)
+				snapshot, err := version.PrepareLoad(t.Context())
+				require.NoError(t, err)
+				time.Sleep(releaseDelay)
+				version.ReleaseMemory()
+				f.waitForRelease(t, version)
+				require.NoError(t, version.VerifyBlock(1))
+				require.NoError(t, snapshot.CheckUnchanged())
+			})
+		})
+	}
+}
+
+func TestMemoryCopyStaysWhileTheDiskCorruptsItsWriteBack(t *testing.T) {
 	m := newModel(t, 1)
 	bubble.Run(t, func(t *testing.T) {
 		f := openMemoryStore(t)
-		version := stageModel(t, f.Store, m)
-		writeBlocks(t, version, m, 1)
-		time.Sleep(time.Minute)
-		f.overwriteDiskFile(t, m)
-		writeBlocks(t, version, m, listMissingBlocks(version)...)
+		version := f.stageWithoutWriteBack(t, m)
+		f.disk.SetFaults(faultdisk.Faults{CorruptWrites: true})
 		version.ReleaseMemory()
+		time.Sleep(10 * time.Second)
+		require.Positive(t, version.GetStatus().MemoryBytes)
+		require.True(t, version.GetStatus().Complete)
+
+		f.disk.SetFaults(faultdisk.Faults{})
 		f.waitForRelease(t, version)
-		expectedfailure.Run(t, "B644", func(t require.TestingT) { require.NoError(t, version.VerifyBlock(1)) })
+		f.requireDurable(t, version, m)
+	})
+}
+
+func TestWriteBackYieldsToTheReadsOfAColdBase(t *testing.T) {
+	const sizeBytes, readerCount = 4 << 20, 4
+	options := manifest.Options{BlockSize: 128 << 10}
+	baseModel := buildModel(t, options, map[string][]byte{weightsPath: generateBytes(1, sizeBytes)})
+	m := buildModel(t, options, map[string][]byte{weightsPath: generateBytes(2, sizeBytes)})
+	bubble.Run(t, func(t *testing.T) {
+		f := openMemoryStore(t)
+		base := storeModel(t, f.Store, baseModel)
+		base.ReleaseMemory()
+		f.waitForRelease(t, base)
+		f.disk.SetFaults(faultdisk.Faults{ColdReadBytesPerSecond: sizeBytes / 10, WriteBackBytesPerSecond: sizeBytes / 10})
+		version, startTime := stageModel(t, f.Store, m), time.Now()
+		var group errgroup.Group
+		group.SetLimit(readerCount)
+		for index := range m.BlockCount() {
+			group.Go(func() error {
+				_, err := base.NewBaseReader(0).ReadExtent(m.LocateBlock(index), make([]byte, m.BlockSize()))
+				return errors.Join(err, version.WriteBlock(index, m.getBlock(index)))
+			})
+		}
+		require.NoError(t, group.Wait())
+		require.Less(t, time.Since(startTime), 11*time.Second, "reading the base takes 10 s, and the write-back as long")
+		time.Sleep(10 * time.Second)
+		f.requireDurable(t, version, m)
 	})
 }
 

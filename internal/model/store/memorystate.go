@@ -4,6 +4,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/gulmora/gulmora/internal/core/wakeup"
+	"github.com/gulmora/gulmora/internal/model/manifest"
 )
 
 // memoryPhase is the phase of a version's memory copy. It only advances, and ends as memoryAbsent.
@@ -94,10 +95,12 @@ func (t *blockTable) isWritten(index int) bool {
 	return t.verified.Test(uint(index)) && !t.memory.unwritten.Test(uint(index)) && !t.log.blocks.Test(uint(index))
 }
 
-func (t *blockTable) hasWrittenAllBlocks() bool {
+// isRangeWritten is isWritten for all of blocks, in a version without a coded log.
+func (t *blockTable) isRangeWritten(blocks manifest.BlockRange) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.getUnwrittenBytesLocked() == 0
+	start, end := uint(blocks.Start), uint(blocks.End)
+	return t.verified.OnesBetween(start, end) == end-start && t.memory.unwritten.OnesBetween(start, end) == 0
 }
 
 func (t *blockTable) abandonMemoryLocked() (hasChanged bool) {

@@ -18,24 +18,52 @@ type fileMetadata struct {
 	changeTimes map[string]unix.Timespec
 }
 
-func readFileMetadata(paths *fileSet) (*fileMetadata, error) {
-	m := &fileMetadata{paths: paths, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}, changeTimes: map[string]unix.Timespec{}}
+func newFileMetadata(paths *fileSet) *fileMetadata {
+	return &fileMetadata{paths: paths, files: map[string]fs.FileInfo{}, directories: map[string]fs.FileInfo{}, changeTimes: map[string]unix.Timespec{}}
+}
+
+func readFileMetadata(paths *fileSet) (_ *fileMetadata, err error) {
+	m := newFileMetadata(paths)
 	for relativePath, entryType := range listExpectedEntries(paths.manifest) {
-		path := filepath.Join(paths.directory, relativePath)
-		info, err := paths.fs.Stat(path)
-		switch {
-		case err != nil:
+		if path := filepath.Join(paths.directory, relativePath); entryType.IsDir() {
+			m.directories[path], err = paths.fs.Stat(path)
+		} else {
+			err = m.addFile(path)
+		}
+		if err != nil {
 			return nil, err
-		case entryType.IsDir():
-			m.directories[path] = info
-		default:
-			m.files[path] = info
-			if changeTime, isValid := readChangeTime(path); isValid {
-				m.changeTimes[path] = changeTime
-			}
 		}
 	}
 	return m, nil
+}
+
+func (m *fileMetadata) addFile(path string) error {
+	info, err := m.paths.fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	m.files[path] = info
+	if changeTime, isValid := readChangeTime(path); isValid {
+		m.changeTimes[path] = changeTime
+	}
+	return nil
+}
+
+func (m *fileMetadata) removeFile(path string) {
+	delete(m.files, path)
+	delete(m.changeTimes, path)
+}
+
+// isFileUnchanged is false for a file that was not added.
+func (m *fileMetadata) isFileUnchanged(path string) bool {
+	info, found := m.files[path]
+	return found && m.compareEntries(map[string]fs.FileInfo{path: info}) == nil && !m.hasNewChangeTime(path)
+}
+
+func (m *fileMetadata) hasNewChangeTime(path string) bool {
+	expected, found := m.changeTimes[path]
+	actual, isValid := readChangeTime(path)
+	return found && isValid && actual != expected
 }
 
 // readChangeTime returns a time that, unlike the modification time, a writer cannot set back. It is
@@ -58,8 +86,8 @@ func (m *fileMetadata) checkAll() error {
 	if err := m.compareEntries(m.directories); err != nil {
 		return err
 	}
-	for path, expected := range m.changeTimes {
-		if actual, isValid := readChangeTime(path); isValid && actual != expected {
+	for path := range m.changeTimes {
+		if m.hasNewChangeTime(path) {
 			return fmt.Errorf("%s was modified after the engine started", path)
 		}
 	}

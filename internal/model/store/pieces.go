@@ -56,7 +56,7 @@ func (v *Version) ReadPieces(ctx context.Context, pieceSize int, visit func(Piec
 	remaining := listSpans(v.manifest, spanSize)
 	for {
 		generation := v.GetGeneration()
-		readable, endLoad := v.GetBlockState().Verified, v.scanner.budget.beginLoad()
+		readable, endRead := v.GetBlockState().Verified, v.beginDiskRead()
 		if v.IsReadable() {
 			readable.SetAll()
 		}
@@ -67,7 +67,7 @@ func (v *Version) ReadPieces(ctx context.Context, pieceSize int, visit func(Piec
 			})
 			return visited, err
 		})
-		endLoad()
+		endRead()
 		remaining = slices.DeleteFunc(remaining, func(s span) bool { return s.visited })
 		if err != nil || len(remaining) == 0 {
 			return err

@@ -25,6 +25,7 @@ type blockReader struct {
 	table    *blockTable
 	faults   *faultRecorder
 	codedLog *codedLog
+	budget   *scanBudget
 	// memory is nil if the version never had a memory copy.
 	memory *memoryCopy
 }
@@ -154,23 +155,33 @@ func (r *blockReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte,
 	return buffer[:extent.Length], err
 }
 
+// beginDiskRead begins a foreground read, unless the version is read from memory.
+func (r *blockReader) beginDiskRead() (endRead func()) {
+	if r.table.isMemoryLoadable() {
+		return func() {}
+	}
+	return r.budget.beginForegroundRead()
+}
+
 // NewBaseReader returns the reader for decoding blocks against the version, on a machine with
 // memoryBytes of memory. Unless that can cache it, its successor and the coded blocks, the
 // reader evicts what it has read, and the successor reuses those pages (journal/full-size.md).
 func (r *blockReader) NewBaseReader(memoryBytes int64) manifest.ModelReader {
 	const cachedCopyCount = 3
-	if r.manifest.TotalBytes() <= memoryBytes/cachedCopyCount {
-		return r
-	}
-	return evictingReader{r}
+	return baseReader{blockReader: r, evictsPages: r.manifest.TotalBytes() > memoryBytes/cachedCopyCount}
 }
 
-type evictingReader struct{ *blockReader }
+type baseReader struct {
+	*blockReader
+	evictsPages bool
+}
 
-func (r evictingReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
+// ReadExtent has precedence on the disk, where a write-back would halve the rate of the transfer.
+func (r baseReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
+	defer r.beginDiskRead()()
 	data, err := r.blockReader.ReadExtent(extent, buffer)
-	if err != nil {
-		return nil, err
+	if err != nil || !r.evictsPages {
+		return data, err
 	}
 	return data, r.files.useFile(extent.FileIndex, func(file disk.File) error {
 		file.Evict(disk.Range{Offset: extent.Offset, Length: int64(extent.Length)})

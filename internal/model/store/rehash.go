@@ -28,7 +28,7 @@ func (r pendingResolver) rehashFiles(ctx context.Context) {
 	}
 	r.table.updateState(func() { r.table.presumedIntact = !hasHoles && r.plan == nil && r.table.lossCount == 0 })
 	r.resolvePendingBlocks(ctx, func(index int, buffer []byte) bool {
-		r.scanner.budget.yieldToLoads(ctx)
+		r.scanner.budget.yieldToForegroundReads(ctx)
 		isCorrect := r.table.HasBlock(index) || r.mayBeOnDisk(index, zeroBlockDigest) && r.files.hasCorrectBlock(index, buffer)
 		if !isCorrect && !hasHoles {
 			r.table.markSuspect(index)

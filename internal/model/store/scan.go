@@ -17,31 +17,31 @@ import (
 // scanBatchBytes is the length of the sequential reads of a rehash or copy.
 const scanBatchBytes = 2 * manifest.MaxBlockSize
 
-// loadPollInterval is how often a background scan checks whether the loads have ended.
-const loadPollInterval = 20 * time.Millisecond
+// yieldPollInterval is how often background work checks whether the foreground reads have ended.
+const yieldPollInterval = 20 * time.Millisecond
 
 // scanBudget divides memory and the disk among the scans of all versions.
 type scanBudget struct {
 	backgroundBytes *semaphore.Weighted
 	loadBytes       *semaphore.Weighted
 	buffers         bufferpool.Pool
-	// loadCount is the number of engine loads that are reading a whole version.
-	loadCount atomic.Int32
+	// foregroundReadCount counts the reads that a rollout waits for: an engine's load of a version, and a decoder's read of its base.
+	foregroundReadCount atomic.Int32
 }
 
 func newScanBudget() *scanBudget {
 	return &scanBudget{backgroundBytes: semaphore.NewWeighted(maxReadBufferBytes), loadBytes: semaphore.NewWeighted(maxReadBufferBytes)}
 }
 
-// beginLoad pauses the rehashes that follow Open.
-func (b *scanBudget) beginLoad() (endLoad func()) {
-	b.loadCount.Add(1)
-	return func() { b.loadCount.Add(-1) }
+// beginForegroundRead pauses the write-backs of memory copies, and the rehashes that follow Open.
+func (b *scanBudget) beginForegroundRead() (endRead func()) {
+	b.foregroundReadCount.Add(1)
+	return func() { b.foregroundReadCount.Add(-1) }
 }
 
-func (b *scanBudget) yieldToLoads(ctx context.Context) {
-	for b.loadCount.Load() > 0 && ctx.Err() == nil {
-		_ = backoff.Sleep(ctx, loadPollInterval)
+func (b *scanBudget) yieldToForegroundReads(ctx context.Context) {
+	for b.foregroundReadCount.Load() > 0 && ctx.Err() == nil {
+		_ = backoff.Sleep(ctx, yieldPollInterval)
 	}
 }
 

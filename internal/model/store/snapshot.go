@@ -91,7 +91,7 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 	if !s.needsHash() {
 		return nil
 	}
-	defer s.version.scanner.budget.beginLoad()()
+	defer s.version.scanner.budget.beginForegroundRead()()
 	if err := s.version.scanner.verifyAllBlocks(ctx, s.version.scanner.budget.loadBytes, s.version.blockReader); err != nil {
 		return err
 	}
@@ -104,9 +104,9 @@ func (s *Snapshot) LockAndVerify(ctx context.Context, lock func(manifest.Extent)
 	v := s.version
 	err := v.scanner.scanBlocks(ctx, semaphore.NewWeighted(maxReadBufferBytes), func(blocks manifest.BlockRange, buffer []byte) error {
 		if v.IsPinned() {
-			defer v.scanner.budget.beginLoad()()
+			defer v.scanner.budget.beginForegroundRead()()
 		} else {
-			v.scanner.budget.yieldToLoads(ctx)
+			v.scanner.budget.yieldToForegroundReads(ctx)
 		}
 		for index := blocks.Start; index < blocks.End; index++ {
 			if err := lock(v.manifest.LocateBlock(index)); err != nil {

@@ -31,6 +31,7 @@ type Version struct {
 	*blockReader
 	*blockWriter
 	scanner     *blockScanner
+	diskCopy    diskCopyVerifier
 	reservation *spaceReservation
 	// isReopened means that the files existed before this process found them.
 	isReopened bool
@@ -54,11 +55,12 @@ func newVersion(s *Store, m *manifest.Manifest) *Version {
 	log := openCodedLog(files)
 	v := &Version{
 		manifest: m, files: files, codedLog: log, blockTable: table, faults: faults, layout: layout, lookupVersion: s.Lookup,
-		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults, codedLog: log},
+		blockReader: &blockReader{manifest: m, files: files, table: table, faults: faults, codedLog: log, budget: s.scans},
 		blockWriter: &blockWriter{manifest: m, files: files, table: table, faults: faults, layout: layout, activeWrites: semaphore.NewWeighted(math.MaxInt64)},
 		scanner:     &blockScanner{manifest: m, budget: s.scans},
 		reservation: &spaceReservation{files: files, table: table, layout: layout, logger: logger},
 	}
+	v.diskCopy = diskCopyVerifier{files: files, table: table, faults: faults, layout: layout, scanner: v.scanner}
 	v.handleCodedBlock = func(index int, base core.Digest, coded *io.SectionReader) { s.handleCodedBlock(v, index, base, coded) }
 	return v
 }
@@ -95,7 +97,7 @@ func (v *Version) start(hasFiles bool, plan reusePlan) {
 	}
 	if v.memoryCopy != nil {
 		v.background.Go(func() { v.memoryCopy.allocateAll(ctx) })
-		writeBack := writeBackLoop{blockWriter: v.blockWriter, reader: v.blockReader, plan: plan, verifyFiles: v.verifyWrittenBlocks}
+		writeBack := writeBackLoop{blockWriter: v.blockWriter, reader: v.blockReader, plan: plan, verifier: v.diskCopy}
 		v.background.Go(func() { writeBack.run(ctx) })
 	}
 	v.background.Go(func() { resolver.reuseBlocks(ctx) })
@@ -129,22 +131,7 @@ func (v *Version) Reverify(ctx context.Context) error {
 	layoutErr := v.layout.repair(ctx)
 	v.checkMemoryCopy()
 	v.rewriteIntactBlocks(ctx, v.getSuspectBlocks())
-	return cmp.Or(layoutErr, v.scanner.verifyAllBlocks(ctx, v.scanner.budget.backgroundBytes, v.blockReader), v.verifyWrittenBlocks(ctx))
-}
-
-// verifyWrittenBlocks hashes the disk's copy of the blocks that are read from memory, and has a corrupt one written again.
-func (v *Version) verifyWrittenBlocks(ctx context.Context) error {
-	if v.getMemoryPhase() == memoryAbsent {
-		return nil
-	}
-	return v.scanner.scanBlocks(ctx, v.scanner.budget.backgroundBytes, func(blocks manifest.BlockRange, buffer []byte) error {
-		for index := blocks.Start; index < blocks.End; index++ {
-			if v.isInMemory(index) && v.isWritten(index) && !v.files.hasCorrectBlock(index, buffer) && v.repeatWriteBack(index) {
-				v.faults.counters.corruptBlocks.Inc()
-			}
-		}
-		return nil
-	})
+	return cmp.Or(layoutErr, v.scanner.verifyAllBlocks(ctx, v.scanner.budget.backgroundBytes, v.blockReader), v.diskCopy.verifyBlocks(ctx, func(int) bool { return true }))
 }
 
 // RequestScrub makes RunScrubLoop call Reverify soon.

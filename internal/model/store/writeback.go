@@ -17,31 +17,34 @@ const (
 	writeBackRunBytes  = 16 << 20
 	// maxWriteBackDirtyBytes keeps each fsync short. A long one would delay the others on the disk, and a removal.
 	maxWriteBackDirtyBytes = 2 * maxSyncBytes
-	// fileCheckInterval is the time between checks of the disk's files, once the write-back has ended.
+	// fileCheckInterval is the time between checks of the disk's files.
 	fileCheckInterval = time.Second
 )
 
 // writeBackLoop copies the blocks of a memory copy to the disk, and releases the copy.
 type writeBackLoop struct {
 	*blockWriter
-	reader *blockReader
-	plan   reusePlan
-	// verifyFiles hashes the disk's files, and has their corrupt blocks written again.
-	verifyFiles func(context.Context) error
+	reader   *blockReader
+	plan     reusePlan
+	verifier diskCopyVerifier
 }
 
 func (l writeBackLoop) run(ctx context.Context) {
-	var written *fileMetadata
-	for ctx.Err() == nil {
-		written = l.checkWrittenFiles(ctx, written)
+	verified := newFileMetadata(l.files)
+	for checkTime := time.Now().Add(fileCheckInterval); ctx.Err() == nil; {
+		// Most files are hashed soon after their last write, while the page cache has them.
+		if time.Until(checkTime) <= 0 && l.table.isMemoryLoadable() {
+			l.verifier.verifyChangedFiles(ctx, verified)
+			checkTime = time.Now().Add(fileCheckInterval)
+		}
 		runs, delay := l.table.selectWriteBack()
 		switch {
 		case delay > 0:
 			_ = backoff.Sleep(ctx, delay)
 		case len(runs) > 0:
+			l.verifier.scanner.budget.yieldToForegroundReads(ctx)
 			l.writeRuns(ctx, runs)
-			written = nil
-		case l.releaseMemory(ctx):
+		case l.releaseMemory(ctx, verified):
 			if l.table.wasPinned() && l.memory.diskMetadata.Load() != nil {
 				l.memory.replaceLargeFiles(l.files)
 			} else {
@@ -56,25 +59,6 @@ func (l writeBackLoop) run(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// checkWrittenFiles returns the metadata of the disk's files, or nil while they lack blocks. It verifies them if they differ from
-// previous, which may be nil. No load reads them while the memory copy exists, and they replace it under a running engine.
-func (l writeBackLoop) checkWrittenFiles(ctx context.Context, previous *fileMetadata) *fileMetadata {
-	if !l.table.hasWrittenAllBlocks() {
-		return nil
-	}
-	if previous != nil && previous.checkFiles() == nil {
-		return previous
-	}
-	current, err := readFileMetadata(l.files)
-	if previous != nil || err != nil {
-		_ = l.layout.repair(ctx) // A failure is in Status.Err.
-	}
-	if previous != nil {
-		_ = l.verifyFiles(ctx) // It fails only when the version is closed.
-	}
-	return current
 }
 
 // selectWriteBack returns the blocks for each writer, or the time until a failed disk is tried again.
@@ -138,7 +122,7 @@ func (l writeBackLoop) writeBack(index int, buffer []byte) error {
 }
 
 // releaseMemory makes the version use only the disk, if the table permits that.
-func (l writeBackLoop) releaseMemory(ctx context.Context) (isReleased bool) {
+func (l writeBackLoop) releaseMemory(ctx context.Context, verified *fileMetadata) (isReleased bool) {
 	l.table.mutex.Lock()
 	isPossible, isDamaged := l.table.canReleaseMemoryLocked(), l.table.memory.phase == memoryAbandoned
 	if isDamaged && l.table.durability.dirtyBytes > 0 && l.table.memory.unwrittenBytes == 0 {
@@ -150,15 +134,20 @@ func (l writeBackLoop) releaseMemory(ctx context.Context) (isReleased bool) {
 	}
 	// This writes a deleted file again while memory still has it. A failure is in Status.Err.
 	_ = l.layout.repair(ctx)
-	if !isDamaged && l.memory.metadata.checkFiles() == nil {
-		metadata, _ := readFileMetadata(l.files) // Without it, an engine that has loaded the copy restarts.
-		l.memory.diskMetadata.Store(metadata)
+	if !isDamaged && !l.verifier.verifyChangedFiles(ctx, verified) {
+		l.table.updateState(l.table.durability.delayRetry)
+		return false
 	}
+	isUnmodified := l.memory.metadata.checkFiles() == nil
 	l.table.updateState(func() {
-		if isReleased = l.table.canReleaseMemoryLocked(); isReleased {
-			l.table.memory.phase = memoryAbsent
-			l.table.memory.blocks.ClearAll()
+		if isReleased = l.table.canReleaseMemoryLocked(); !isReleased {
+			return
 		}
+		if isUnmodified && l.table.memory.phase == memoryActive {
+			l.memory.diskMetadata.Store(verified) // Without it, an engine that has loaded the copy restarts.
+		}
+		l.table.memory.phase = memoryAbsent
+		l.table.memory.blocks.ClearAll()
 	})
 	if isReleased {
 		_ = redirectLink(l.files) // No later load uses the link.
