@@ -1,7 +1,11 @@
 package blockcoder
 
 import (
+	"slices"
+	"sync/atomic"
+
 	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmora/gulmora/internal/model/codec"
 	"github.com/gulmora/gulmora/internal/model/manifest"
@@ -10,6 +14,8 @@ import (
 const (
 	sampleCount = 32
 	sampleBytes = 64 << 10
+	// maxSampleConcurrency hides the latency of a bucket, which is about 100 ms for each read.
+	maxSampleConcurrency = 8
 	// minSavedShare is the share of the raw size that a coding must save over the
 	// alternatives before it, which cost less or suit more nodes.
 	minSavedShare = 0.01
@@ -54,23 +60,37 @@ type sample struct {
 func readSamples(m *manifest.Manifest, blocks *bitset.BitSet, target manifest.ModelReader) (samples []sample, totalBytes int) {
 	blockCount := blocks.Count()
 	count := min(blockCount, sampleCount)
+	samples = make([]sample, count)
+	var reads errgroup.Group
+	reads.SetLimit(maxSampleConcurrency)
 	for position := range count {
 		extent := m.LocateBlock(int(blocks.Select((2*position + 1) * blockCount / (2 * count))))
 		extent.Length = min(extent.Length, sampleBytes)
-		if data, err := target.ReadExtent(extent, make([]byte, extent.Length)); err == nil {
-			samples, totalBytes = append(samples, sample{extent, data}), totalBytes+len(data)
-		}
+		reads.Go(func() error {
+			if data, err := target.ReadExtent(extent, make([]byte, extent.Length)); err == nil {
+				samples[position] = sample{extent, data}
+			}
+			return nil
+		})
 	}
-	return samples, totalBytes
+	_ = reads.Wait()
+	for _, s := range samples {
+		totalBytes += len(s.data)
+	}
+	return slices.DeleteFunc(samples, func(s sample) bool { return s.data == nil }), totalBytes
 }
 
 func measureSamples(encoder *codec.Encoder, samples []sample) (codedBytes int, err error) {
-	var coded []byte
+	var sum atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(maxSampleConcurrency)
 	for _, s := range samples {
-		if coded, err = encoder.EncodeBlock(coded[:0], s.extent, s.data); err != nil {
-			return 0, err
-		}
-		codedBytes += len(coded)
+		group.Go(func() error {
+			coded, err := encoder.EncodeBlock(nil, s.extent, s.data)
+			sum.Add(int64(len(coded)))
+			return err
+		})
 	}
-	return codedBytes, nil
+	err = group.Wait()
+	return int(sum.Load()), err
 }

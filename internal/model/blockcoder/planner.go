@@ -44,7 +44,7 @@ func (p *planner) getPlan(fileIndex int) Plan {
 			}
 		}
 		p.verifiedBytes, p.missingExtents = verifiedBytes, map[int]manifest.Extent{}
-		p.plan = ChoosePlan(p.target.Manifest(), p.target.GetBlockState().Verified, partialReader{p.target, p.missingExtents}, bases)
+		p.plan = ChoosePlan(p.target.Manifest(), p.target.GetBlockState().Verified, &partialReader{ModelReader: p.target, missingExtents: p.missingExtents}, bases)
 		p.nextPlanTime = time.Now().Add(replanDelayFactor * time.Since(startTime))
 	}
 	return p.plan
@@ -53,12 +53,15 @@ func (p *planner) getPlan(fileIndex int) Plan {
 // partialReader records, by file index, an extent that could not be read.
 type partialReader struct {
 	manifest.ModelReader
+	mutex          sync.Mutex
 	missingExtents map[int]manifest.Extent
 }
 
-func (r partialReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
+func (r *partialReader) ReadExtent(extent manifest.Extent, buffer []byte) ([]byte, error) {
 	data, err := r.ModelReader.ReadExtent(extent, buffer)
 	if err != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 		r.missingExtents[extent.FileIndex] = extent
 	}
 	return data, err

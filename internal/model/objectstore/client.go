@@ -58,6 +58,8 @@ func newBucketClient(ctx context.Context, bucket string, options ...func(*config
 		if buildable, isBuildable := o.HTTPClient.(*awshttp.BuildableClient); isBuildable {
 			o.HTTPClient = buildable.WithTransportOptions(func(transport *http.Transport) {
 				transport.DialContext = resolver.Default.NewDialFunc(buildable.GetDialer())
+				// The default of 10 would close most connections between their requests.
+				transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxPageCount, maxPageCount
 			})
 		}
 		o.Retryer = retry.NewStandard(func(retries *retry.StandardOptions) {

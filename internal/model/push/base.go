@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,8 @@ const (
 	comparedBlockCount = 32
 	// maxComparisonConcurrency bounds the manifests that are in memory at once.
 	maxComparisonConcurrency = 4
+	// maxReadConcurrency hides the latency of a bucket in each comparison.
+	maxReadConcurrency = 8
 )
 
 // History is a directory that records from where this machine has pushed each
@@ -151,12 +154,18 @@ func isCopyOfVersion(ctx context.Context, origin originv1connect.OriginServiceCl
 	if err != nil || !slices.Equal(m.Files(), source.Files()) {
 		return false
 	}
-	buffer := make([]byte, m.BlockSize())
-	for position := range comparedBlockCount {
+	var hasMismatch atomic.Bool
+	var reads errgroup.Group
+	reads.SetLimit(maxReadConcurrency)
+	for position := 0; position < comparedBlockCount && !hasMismatch.Load(); position++ {
 		index := position * m.BlockCount() / comparedBlockCount
-		if data, err := source.ReadExtent(m.LocateBlock(index), buffer); err != nil || !m.MatchesBlock(index, data) {
-			return false
-		}
+		reads.Go(func() error {
+			if data, err := source.ReadExtent(m.LocateBlock(index), make([]byte, m.BlockLength(index))); err != nil || !m.MatchesBlock(index, data) {
+				hasMismatch.Store(true)
+			}
+			return nil
+		})
 	}
-	return true
+	_ = reads.Wait()
+	return !hasMismatch.Load()
 }
