@@ -25,8 +25,8 @@ const (
 )
 
 type nodeMetrics struct {
-	cpuTime                   time.Duration
-	wireBytes, unwrittenBytes float64
+	cpuTime                                time.Duration
+	wireBytes, unwrittenBytes, pushedBytes float64
 	// verifiedCount counts the versions that the worker reports as verified, loading or ready.
 	verifiedCount float64
 }
@@ -49,6 +49,7 @@ func readMetrics(ctx context.Context, node clusterfile.Node) (metrics nodeMetric
 	return nodeMetrics{
 		cpuTime:   time.Duration(sumValues("process_cpu_seconds_total") * float64(time.Second)),
 		wireBytes: sumValues("gulmora_relay_new_bytes_total"), unwrittenBytes: sumValues("gulmora_store_unwritten_bytes"),
+		pushedBytes:   sumValues("gulmora_origin_pushed_bytes_total"),
 		verifiedCount: sumValues("gulmora_worker_versions", "verified", "loading", "ready"),
 	}, err
 }
@@ -71,6 +72,18 @@ func waitUntilIdle(ctx context.Context, nodes []clusterfile.Node) error {
 		}
 	}
 	return nil
+}
+
+// waitForPushedBlock returns when origin has received more bytes from a push than before.
+func waitForPushedBlock(ctx context.Context, origin clusterfile.Node, before nodeMetrics) error {
+	for {
+		if current, err := readMetrics(ctx, origin); err != nil || current.pushedBytes > before.pushedBytes {
+			return err
+		}
+		if err := backoff.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // Intake is what a worker's metrics showed. Its times count from the start of the case.

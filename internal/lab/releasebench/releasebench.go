@@ -263,10 +263,15 @@ func (b *benchmark) measureRelease(ctx context.Context, name Case) error {
 		return err
 	}
 	result := Result{Case: name, SizeBytes: int64(b.Size), Link: b.Link, OriginDisk: b.OriginDisk, WorkerDisk: b.WorkerDisk, RoundTrip: b.RoundTrip}
+	result.IsSequential = b.IsSequential
 	stopStreams := measureTokenGaps(ctx, b.getNode(farRouter).URL, b.cluster.File.APIKey)
 	startTime := time.Now()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) { return b.pushRelease(groupCtx, name, startTime, &result) })
+	group.Go(func() error {
+		defer func() { result.Hashed = time.Since(startTime) }()
+		return waitForPushedBlock(groupCtx, origin, originBefore)
+	})
 	group.Go(func() (err error) {
 		result.Intake, err = watchIntake(groupCtx, worker, workerBefore, startTime)
 		return err

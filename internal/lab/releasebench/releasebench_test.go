@@ -22,6 +22,8 @@ func TestRunMeasuresAReleaseAndAJoin(t *testing.T) {
 	release, join := results[0], results[1]
 	require.InDelta(t, 0.4, float64(release.WireBytes)/float64(options.Size), 0.1)
 	require.Greater(t, release.Verified.Seconds(), float64(release.WireBytes)/float64(options.Link), "the link must limit the transfer")
+	require.Positive(t, release.Hashed)
+	require.Less(t, release.Hashed, release.FirstBlock)
 	require.GreaterOrEqual(t, join.WireBytes, int64(options.Size))
 	entries, err := os.ReadDir(options.Directory)
 	require.NoError(t, err)
@@ -30,7 +32,7 @@ func TestRunMeasuresAReleaseAndAJoin(t *testing.T) {
 
 func TestScalingKeepsRoundTripsAndTheRampConstant(t *testing.T) {
 	result := Result{
-		Case: FixCase, SizeBytes: 1e9, Durable: 2 * time.Second, Link: 1e8, OriginDisk: 1e9, WorkerDisk: 1e9, RoundTrip: time.Second,
+		Case: FixCase, SizeBytes: 1e9, Hashed: time.Second, Durable: 2 * time.Second, Link: 1e8, OriginDisk: 1e9, WorkerDisk: 1e9, RoundTrip: time.Second,
 		Intake: Intake{FirstBlock: 4 * time.Second, LastBlock: 7 * time.Second, Verified: 8 * time.Second, WireBytes: 1e8, SteadyTransfer: 2 * time.Second},
 	}
 	phases := result.ListPhases(10 * units.GB)

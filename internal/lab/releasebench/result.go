@@ -12,6 +12,8 @@ type Result struct {
 	Case      Case  `json:"case"`
 	SizeBytes int64 `json:"size_bytes"`
 	Intake
+	// Hashed is when the origin received the first block, which follows the hash of the whole checkpoint.
+	Hashed time.Duration `json:"hashed_ns"`
 	// Durable is when the push ended.
 	Durable     time.Duration `json:"durable_ns"`
 	OperatorCPU time.Duration `json:"operator_cpu_ns"`
@@ -21,6 +23,7 @@ type Result struct {
 
 	Link, OriginDisk, WorkerDisk units.Bandwidth `json:"-"`
 	RoundTrip                    time.Duration   `json:"-"`
+	IsSequential                 bool            `json:"-"`
 }
 
 // Phase is one row of a result.
@@ -34,17 +37,18 @@ type Phase struct {
 	Scaled time.Duration
 }
 
-// ListPhases scales each time in proportion to the size, which also multiplies its polls. Only the first three round trips
-// and the start of a joining worker stay constant, and the transfer's additional bytes travel at its steady rate.
+// ListPhases scales each time in proportion to the size, which also multiplies its polls. Only the time from the hash to the worker's
+// first block stays constant, unless the rollout follows the push, and the transfer's additional bytes travel at its steady rate.
 func (r Result) ListPhases(scaledSize units.Bytes) []Phase {
 	factor := float64(scaledSize) / float64(r.SizeBytes)
 	scale := func(duration time.Duration) time.Duration { return time.Duration(float64(duration) * factor) }
 	divide := func(byteCount int64, rate units.Bandwidth) time.Duration {
 		return time.Duration(float64(byteCount) / float64(rate) * float64(time.Second))
 	}
-	start := Phase{"until the first block", r.FirstBlock, 3 * r.RoundTrip, "3 round trips", 3*r.RoundTrip + scale(max(r.FirstBlock-3*r.RoundTrip, 0))}
-	if r.Case == JoinCase {
-		start.Limit, start.Scaled = "none", r.FirstBlock
+	hash := Phase{"hash", r.Hashed, 0, "the operator's processors", scale(r.Hashed)}
+	start := Phase{"until the first block", r.FirstBlock - r.Hashed, 3 * r.RoundTrip, "3 round trips", r.FirstBlock - r.Hashed}
+	if r.IsSequential {
+		start.Scaled += scale(r.Durable-r.Hashed) - (r.Durable - r.Hashed)
 	}
 	transferTime, tailTime := r.LastBlock-r.FirstBlock, r.Verified-r.LastBlock
 	transfer := Phase{
@@ -52,12 +56,14 @@ func (r Result) ListPhases(scaledSize units.Bytes) []Phase {
 		transferTime + scale(r.SteadyTransfer) - r.SteadyTransfer,
 	}
 	tail := Phase{"after the last block", tailTime, 0, "none", scale(tailTime)}
-	total := Phase{"TOTAL", r.Verified, start.Roofline + transfer.Roofline, "the phases above", start.Scaled + transfer.Scaled + tail.Scaled}
+	total := Phase{"TOTAL", r.Verified, start.Roofline + transfer.Roofline, "the phases above", hash.Scaled + start.Scaled + transfer.Scaled + tail.Scaled}
 	phases := []Phase{start, transfer, tail}
-	if r.Case != JoinCase {
+	if r.Case == JoinCase {
+		phases[0].Limit = "none"
+	} else {
 		durable := Phase{"meanwhile: origin is durable", r.Durable, divide(r.WireBytes, r.OriginDisk), fmt.Sprint("the coded bytes at ", r.OriginDisk), scale(r.Durable)}
 		total.Measured, total.Roofline, total.Scaled = max(total.Measured, durable.Measured), max(total.Roofline, durable.Roofline), max(total.Scaled, durable.Scaled)
-		phases = append(phases, durable)
+		phases = []Phase{hash, start, transfer, tail, durable}
 	}
 	writeBack := r.WrittenBack - r.FirstBlock
 	return append(phases, total, Phase{"background: worker's write-back", writeBack, divide(r.SizeBytes, r.WorkerDisk), fmt.Sprint("all bytes at ", r.WorkerDisk), scale(writeBack)})
