@@ -32,8 +32,8 @@
 //
 // A memory copy needs Linux 5.14, /bin/sh, and at most 4,096 files. The store leaves free as much as the version's
 // size, but between 5% and 25% of the memory, and 5% or 1 GiB of /dev/shm. Each block is hashed again before its
-// write-back, and a file that is modified afterward is repaired from memory. A disk that fails during the transfer
-// delays only the write-back.
+// write-back, and each file after it and after any later change. The copy repairs the files, and stays until all are correct.
+// A disk that fails during the transfer delays only the write-back, which also yields to the reads of a base and of a load.
 //
 // When a copy that an engine loaded is freed, its link leads to the disk. For an engine that has resolved the link, the
 // smallest files stay, up to a sixteenth of the version and 128 MiB, and the others become links. If the worker is
