@@ -3,7 +3,9 @@ package rolloutpush_test
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 
@@ -60,6 +62,12 @@ func (f volatileFile) Sync() error {
 		}
 	}
 	return err
+}
+
+func (d *volatileDisk) hasUnsyncedWrites() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(d.unsynced))...), func(written disk.Range) bool { return written.Length > 0 })
 }
 
 // cutPower makes every later fsync fail, so that a graceful stop saves nothing.
