@@ -33,9 +33,10 @@ func newHostsCommand() *cobra.Command {
 
 func newPlanCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "plan PLAN_DIR SCENARIO.yaml HOSTS.yaml",
-		Short: "Write every host's files, and print the fixed timeline",
-		Args:  cobra.ExactArgs(3),
+		Use:     "plan PLAN_DIR SCENARIO.yaml HOSTS.yaml",
+		Short:   "Write every host's files, and print the fixed timeline",
+		Example: "  gulmora lab hosts plan plan/ scenarios/hosts/full-size.yaml hosts.yaml",
+		Args:    cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			plan, err := hosts.CreatePlan(command.Context(), arguments[0], arguments[1], arguments[2])
 			if err != nil {
@@ -54,6 +55,7 @@ func newPlayCommand() *cobra.Command {
 	command := newMachineCommand("play", "Run this host's traffic, faults and commands, and write its results", func(machine *hosts.Machine, ctx context.Context) error {
 		return machine.PlayTimeline(ctx, start, outputDirectory)
 	})
+	command.Example += " --at 2027-01-10T15:00:00Z"
 	command.Flags().TimeVar(&start, "at", time.Time{}, []string{time.RFC3339Nano}, "the timeline's start `time` in RFC 3339, the same on every host")
 	command.Flags().StringVarP(&outputDirectory, "output", "o", "lab-results", "the results go to `directory`/HOST")
 	_ = command.MarkFlagRequired("at") // It fails only for an unknown flag.
@@ -62,9 +64,10 @@ func newPlayCommand() *cobra.Command {
 
 func newMachineCommand(name, summary string, run func(*hosts.Machine, context.Context) error) *cobra.Command {
 	return &cobra.Command{
-		Use:   name + " PLAN_DIR HOST",
-		Short: summary,
-		Args:  cobra.ExactArgs(2),
+		Use:     name + " PLAN_DIR HOST",
+		Short:   summary,
+		Example: "  gulmora lab hosts " + name + " plan/ host1.example.com",
+		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			executable, err := os.Executable()
 			if err != nil {

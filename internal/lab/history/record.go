@@ -168,6 +168,8 @@ type Record struct {
 	// the response. It ended at MaxTokenGapAt.
 	MaxTokenGap   time.Duration `json:"max_gap,omitempty"`
 	MaxTokenGapAt Time          `json:"max_gap_at,omitempty"`
+	// IsPaced is set if the client paused between reads, so that MaxTokenGap is only a lower bound.
+	IsPaced bool `json:"paced,omitempty"`
 }
 
 // OutputTokenByteCount is the length of each token of the fake engine.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
 	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/report"
@@ -40,9 +41,7 @@ cooldown: 0s
 `
 
 func TestScenarioOnLoopbackHosts(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it starts 17 nodes and plays a timeline of 23 s")
-	}
+	slowtest.SkipIfShort(t)
 	hostKeys := []string{
 		"site: site1, roles: [operator, control, origin]", "site: site2, roles: [control]", "roles: [links]",
 		"site: site1, roles: [router]", "site: site1, roles: [worker]", "site: site2, roles: [router, worker]", "site: site2, roles: [router, worker]",

@@ -88,7 +88,7 @@ func (g *Generator) sendAttempt(ctx context.Context, next *request, ingress *sit
 		stallTimeout: clients.StallTimeout, cancelTokenCount: next.cancelTokenCount,
 	}
 	if next.ID%unpacedRequestPeriod != 0 {
-		reader.readInterval = clients.ReadInterval
+		reader.readInterval, record.IsPaced = clients.ReadInterval, clients.ReadInterval > 0 && !clients.UsesHTTP2
 	}
 	conn.setTimeout(next.computeFirstTimeout(clients.StallTimeout))
 	isReusable := false

@@ -34,7 +34,7 @@ type bucket struct {
 	SpilledFirstToken histogram      `json:"spilled_first_token,omitzero"`
 	Refusal           histogram      `json:"refusal,omitzero"`
 	MaxTokenGap       time.Duration  `json:"max_token_gap,omitempty"`
-	// TokenGap holds each stream's longest gap, which is that of its migration if it had one.
+	// TokenGap holds each stream's longest gap, which is that of its migration if it had one. It omits paced streams.
 	TokenGap histogram `json:"token_gap,omitzero"`
 	// EpochCounts counts the served requests that were sent in this bucket.
 	EpochCounts map[core.Epoch]int `json:"epochs,omitempty"`
@@ -213,7 +213,9 @@ func (s *statistics) observeRequest(record *history.Record) {
 	}
 	if record.MaxTokenGapAt != 0 {
 		resumed := s.ensureBucket(record.ClientSite, record.MaxTokenGapAt)
-		resumed.TokenGap.observe(record.MaxTokenGap)
+		if !record.IsPaced {
+			resumed.TokenGap.observe(record.MaxTokenGap)
+		}
 		resumed.MaxTokenGap = max(resumed.MaxTokenGap, record.MaxTokenGap)
 	}
 }
