@@ -62,7 +62,10 @@ installs such settings on all workers at once, and waits until they have them.
 
 Each command gets the fleet directory and the worker's name as arguments, after
 --no-restart for an activation with that flag. The default ones use SSH, and are
-in a checkout or an unpacked release archive.`,
+in a checkout or an unpacked archive of gulmora. SSH must not
+prompt. Your own also get GULMORA_BINARY, GULMORA_ADDRESS, GULMORA_JOINED and
+GULMORA_SETTINGS_ONLY in their environment. A change to listen, admin_listen,
+data_dir or network needs --force.`,
 		Example:           "  gulmora init fleet/provisioned.yaml --dir fleet\n  gulmora node update",
 		ValidArgsFunction: completeNames((*controlv1.Status).GetNodes),
 		PreRunE:           func(*cobra.Command, []string) error { return u.validateFlags() },
@@ -116,7 +119,7 @@ func (u *workerUpdate) run(command *cobra.Command, control *client.Client, names
 	}
 	for _, program := range []string{u.stageCommand, u.activateCommand} {
 		if _, err := exec.LookPath(program); err != nil {
-			return fmt.Errorf("%w: run from a checkout or an unpacked release archive, or pass --stage-command and --activate-command", err)
+			return fmt.Errorf("%w: run from a checkout or an unpacked archive of gulmora, or pass --stage-command and --activate-command", err)
 		}
 	}
 	startedAt := time.Now()

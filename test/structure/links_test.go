@@ -20,6 +20,7 @@ var (
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern = regexp.MustCompile(`[^\w -]`)
 	linkPattern        = regexp.MustCompile(`\]\(([^):\s]+)\)`)
+	manualPathPattern  = regexp.MustCompile(`\bdocs/[\w/-]+\.(?:md|yaml)(?:#[\w-]+)?`)
 )
 
 func readText(t *testing.T, name string) string {
@@ -55,5 +56,21 @@ func TestMarkdownLinksResolve(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestSourceFilesNameExistingPages(t *testing.T) {
+	for _, directory := range []string{"deploy", "docs", "internal", "proto", "scenarios", "scripts", "spec", "test"} {
+		require.NoError(t, fs.WalkDir(repository, directory, func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Name() == "testdata" {
+				return fs.SkipDir
+			}
+			if err == nil && entry.Type().IsRegular() {
+				for _, target := range manualPathPattern.FindAllString(readText(t, name), -1) {
+					checkLink(t, name, target)
+				}
+			}
+			return err
+		}))
 	}
 }

@@ -11,19 +11,34 @@ type Kind string
 
 // The kinds of violation, in the order of their promises.
 const (
-	MissingLabel       Kind = "missing_label"
-	MixedEpochs        Kind = "mixed_epochs"
-	WrongTokens        Kind = "wrong_tokens"
-	UnknownVersion     Kind = "unknown_version"
-	AmbiguousEpoch     Kind = "ambiguous_epoch"
-	EpochRegression    Kind = "epoch_regression"
-	UnverifiedServing  Kind = "unverified_serving"
-	LostEpoch          Kind = "lost_epoch"
-	GateNotMet         Kind = "gate_not_met"
+	// MissingLabel means that a header or a chunk has no epoch.
+	MissingLabel Kind = "missing_label"
+	// MixedEpochs means that the labels of one response disagree.
+	MixedEpochs Kind = "mixed_epochs"
+	// WrongTokens means that the text, also of a canceled or failed stream, is not what the version's original files give.
+	WrongTokens Kind = "wrong_tokens"
+	// UnknownVersion means that the checker has no weights for the version that a response names.
+	UnknownVersion Kind = "unknown_version"
+	// AmbiguousEpoch means that one epoch has two versions.
+	AmbiguousEpoch Kind = "ambiguous_epoch"
+	// EpochRegression means that a request that was sent after its client's first byte of an epoch got a lower one.
+	EpochRegression Kind = "epoch_regression"
+	// UnverifiedServing means that a site served a version before any of its workers logged its verification.
+	UnverifiedServing Kind = "unverified_serving"
+	// LostEpoch means that the final rollout history lacks an epoch that was committed or served.
+	LostEpoch Kind = "lost_epoch"
+	// GateNotMet means that by the workers' logs, under 70% of a live site's slots were ready at a commit and in the
+	// 5 s before it. A site is live if the control group says so, or if clients saw it serve throughout.
+	GateNotMet Kind = "gate_not_met"
+	// ServedBeforeCommit means that an epoch was served before its commit.
 	ServedBeforeCommit Kind = "served_before_commit"
-	SilentTruncation   Kind = "silent_truncation"
-	MalformedResponse  Kind = "malformed_response"
-	StalledRequest     Kind = "stalled_request"
+	// SilentTruncation means that a short response looked like a success. A reset connection is an explicit error.
+	SilentTruncation Kind = "silent_truncation"
+	// MalformedResponse means that a response broke the client API.
+	MalformedResponse Kind = "malformed_response"
+	// StalledRequest means that a request neither finished nor failed, although its site's routers were running.
+	StalledRequest Kind = "stalled_request"
+	// ServedWithoutLease means that a site admitted a request over one lease TTL after it was cut off.
 	ServedWithoutLease Kind = "served_without_lease"
 	// The last two concern residency, which is none of the numbered promises.
 	LeftRegion       Kind = "left_region"
