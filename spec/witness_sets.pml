@@ -7,6 +7,8 @@
  * With OVERRIDE, the control group is lost at any time, and a new one starts from any earlier state.
  * Nodes restart any number of times, on any earlier disk.
  *
+ * With SHARED_SITE, NEW_SET adds node 3 to the site of node 0, and the two share that site's weight.
+ *
  * A round takes one step here, because witness_seal.pml has checked its interleavings with restarts
  * and time. The model follows one extension at a time, which a router in any state can hold.
  * A seal ends once none of its voters has a promise for that extension.
@@ -26,6 +28,12 @@
 #ifdef BROKEN_EXTENSION_WHILE_SET_ENDS
 #define NEW_SET 0
 #endif
+#if defined(BROKEN_POLL_IGNORES_WEIGHTS) || defined(BROKEN_ONE_NODE_SEALS_FOR_ITS_SITE) || defined(REACH_SEAL_BY_HALF_OF_THE_NODES)
+#define SHARED_SITE
+#endif
+#ifdef SHARED_SITE
+#define NEW_SET 15
+#endif
 #ifndef NODE_COUNT
 #define NODE_COUNT 4
 #endif
@@ -35,6 +43,12 @@
 #define NEW_SET 14
 #endif
 #define NODES (BIT(NODE_COUNT) - 1)
+
+#ifdef SHARED_SITE
+#define NEW_WEIGHT(nodes) (5 * ((nodes) & 1) + 9 * COUNT((nodes) & 6) + 4 * ((nodes) >> 3 & 1))
+#else
+#define NEW_WEIGHT(nodes) COUNT((nodes) & NEW_SET)
+#endif
 
 /* The stages of the witness set. */
 #define NO_SET 0
@@ -54,7 +68,7 @@ byte sealed_index;
 #define HAS_NEW_SET(index) (STAGE(index) >= JOINT && NEW_SET != 0)
 #define HAS_WITNESSES(index) (HAS_OLD_SET(index) || HAS_NEW_SET(index))
 #define HAS_OLD_MAJORITY(nodes, index) (!HAS_OLD_SET(index) || HAS_MAJORITY(nodes, OLD_SET))
-#define HAS_NEW_MAJORITY(nodes, index) (!HAS_NEW_SET(index) || HAS_MAJORITY(nodes, NEW_SET))
+#define HAS_NEW_MAJORITY(nodes, index) (!HAS_NEW_SET(index) || 2 * NEW_WEIGHT(nodes) > NEW_WEIGHT(NEW_SET))
 #define IS_QUORUM(nodes, index) (HAS_OLD_MAJORITY(nodes, index) && HAS_NEW_MAJORITY(nodes, index))
 
 /* Each node's newest state of the first group, or 0 while it is not ready. */
@@ -136,6 +150,8 @@ active proctype Leader() {
 #endif
 #ifdef BROKEN_SEAL_BY_NEW_SET_ALONE
 #define IS_SEAL_QUORUM(nodes, index) (STAGE(index) == JOINT -> HAS_NEW_MAJORITY(nodes, index) : IS_QUORUM(nodes, index))
+#elif defined(BROKEN_ONE_NODE_SEALS_FOR_ITS_SITE)
+#define IS_SEAL_QUORUM(nodes, index) (HAS_OLD_MAJORITY(nodes, index) && HAS_NEW_MAJORITY((nodes) | ((nodes) & 9 -> 9 : 0), index))
 #else
 #define IS_SEAL_QUORUM(nodes, index) IS_QUORUM(nodes, index)
 #endif
@@ -195,7 +211,12 @@ inline adopt_state(nodes, index) {
 #else
 #define MAY_POLL(index) HAS_WITNESSES(index)
 #endif
-#define COVERS_SETS(nodes, index) ((!HAS_OLD_SET(index) || INTERSECTS_MAJORITIES(nodes, OLD_SET)) && (!HAS_NEW_SET(index) || INTERSECTS_MAJORITIES(nodes, NEW_SET)))
+#ifdef BROKEN_POLL_IGNORES_WEIGHTS
+#define COVERS_NEW_SET(nodes) INTERSECTS_MAJORITIES(nodes, NEW_SET)
+#else
+#define COVERS_NEW_SET(nodes) (2 * NEW_WEIGHT(nodes) >= NEW_WEIGHT(NEW_SET))
+#endif
+#define COVERS_SETS(nodes, index) ((!HAS_OLD_SET(index) || INTERSECTS_MAJORITIES(nodes, OLD_SET)) && (!HAS_NEW_SET(index) || COVERS_NEW_SET(nodes)))
 /* A newer state among the answers starts another poll, of that state's sets. */
 #ifdef BROKEN_POLL_KEEPS_ITS_SET
 #define IS_POLL_FINAL(nodes, index) true
@@ -241,6 +262,9 @@ active proctype Round() {
 			printf("the seal of state %d by node mask %d ends\n", index, nodes);
 #ifdef REACH_SEAL_WITHOUT_STOPPED_MAJORITY
 			CHECK_GOAL(STAGE(index) == JOINT && !HAS_MAJORITY(ready_nodes, OLD_SET));
+#endif
+#ifdef REACH_SEAL_BY_HALF_OF_THE_NODES
+			CHECK_GOAL(STAGE(index) == NEW && nodes == 3 && IS_SUBSET(nodes, ready_nodes));
 #endif
 			sealed_index = index
 		}

@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: Routers without the control group refuse every request in {{ $value | humanizeDuration }}.
       - alert: GulmoraWitnessMajorityAtRisk
-        expr: 2 * (sum(gulmora_router_witness_voting) - 1) <= max(gulmora_router_witnesses) and sum(gulmora_router_witness_voting) < max(gulmora_router_witnesses)
+        expr: sum(gulmora_router_witness_voting_ratio) - max(gulmora_router_witness_voting_ratio) < 0.501 and sum(gulmora_router_witness_voting) < max(gulmora_router_witnesses)
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -10,6 +10,9 @@ tests:
       - {series: gulmora_router_extension_remaining_seconds, values: 0x10 3900-60x10}
       - {series: gulmora_router_witnesses, values: 3x21}
       - {series: gulmora_router_witness_voting, values: 3x10 2x10}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="a"}', values: 0.333x21}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="b"}', values: 0.333x21}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="c"}', values: 0.333x10 0x10}
       - {series: 'gulmora_control_raft_is_voting{instance="a"}', values: 1x10 0x10}
       - {series: 'gulmora_control_site_live{site="lost"}', values: 1x10 0x10}
       - {series: 'gulmora_control_site_drained{site="lost"}', values: 0x21}

@@ -10,6 +10,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
 // recentControlSilence is the longest silence of a router that still has a leader.
@@ -19,7 +20,7 @@ const recentControlSilence = 2 * time.Second
 func SummarizeOutage(routers []core.Member, statuses []*controlv1.LeaseStatus) *controlv1.Outage {
 	var outage *controlv1.Outage
 	var newest *controlv1.DesiredState
-	sites := map[core.SiteName]*controlv1.OutageSite{}
+	sites, isVoting := map[core.SiteName]*controlv1.OutageSite{}, map[string]bool{}
 	for index, status := range statuses {
 		name := routers[index].Site
 		if sites[name] == nil {
@@ -33,6 +34,7 @@ func SummarizeOutage(routers []core.Member, statuses []*controlv1.LeaseStatus) *
 			outage = &controlv1.Outage{ControlSilenceSeconds: status.GetControlSilence().AsDuration().Seconds()}
 		}
 		addLeaseStatus(outage, sites[name], status)
+		isVoting[string(routers[index].Name)] = status.GetIsVoting()
 		if status.GetState().GetLogIndex() > newest.GetLogIndex() {
 			newest = status.GetState()
 		}
@@ -41,6 +43,7 @@ func SummarizeOutage(routers []core.Member, statuses []*controlv1.LeaseStatus) *
 		return nil
 	}
 	outage.Epoch, outage.Version, outage.WitnessCount = newest.GetEpoch(), newest.GetCurrent().GetName(), int64(len(newest.GetFencing().GetWitnesses()))
+	outage.HasWitnessQuorum = outage.GetWitnessCount() > 0 && witness.HasQuorum(newest.GetFencing(), func(member *controlv1.WitnessMember) bool { return isVoting[member.GetName()] })
 	if outage.FrozenVersion = newest.GetTarget().GetName(); controlapi.AreCohortsSplit(newest) || newest.GetBaking() {
 		outage.FrozenVersion = controlapi.GetIncomingVersion(newest).GetName()
 	}
@@ -99,7 +102,7 @@ func describeLeaseSource(outage *controlv1.Outage, now time.Time) string {
 		return "A router has just reached the control group, or has just started."
 	case outage.GetWitnessCount() == 0:
 		return "The fleet has no witnesses, so every site refuses requests once its lease lapses."
-	case 2*outage.GetVotingWitnessCount() > outage.GetWitnessCount():
+	case outage.GetHasWitnessQuorum():
 		return votes + ", so a site that reaches them keeps its lease."
 	default:
 		return "Only " + votes + ", so every site refuses requests once its lease lapses."

@@ -13,7 +13,7 @@ import (
 
 func TestDescribeOutage(t *testing.T) {
 	const (
-		state    = `control_silence {seconds: 9} state {log_index: 5 epoch: 7 current {name: "v2"} target {name: "v3"} fencing {witnesses {} witnesses {} witnesses {}}} `
+		state    = `control_silence {seconds: 9} state {log_index: 5 epoch: 7 current {name: "v2"} target {name: "v3"} fencing {witnesses {name: "a1"} witnesses {name: "b1"} witnesses {name: "c1"}}} `
 		extended = state + `is_voting: true is_extended: true remaining {seconds: 6} `
 	)
 	for expected, texts := range map[string][3]string{
@@ -24,6 +24,8 @@ func TestDescribeOutage(t *testing.T) {
 		},
 		"Only 1 of 3 witnesses vote, so every site refuses requests once its lease lapses. " +
 			"These sites refuse requests, or do not answer: a, b, c. The rollout of v3 waits.": {state + `is_voting: true`, state, state},
+		"2 of 3 witnesses vote, so a site that reaches them keeps its lease. " +
+			"These sites refuse requests, or do not answer: a, b, c. The rollout of v3 waits.": {state + `is_voting: true`, state + `is_voting: true`, state},
 		"The fleet has no witnesses, so every site refuses requests once its lease lapses. " +
 			"These sites refuse requests, or do not answer: a, b, c.": {`control_silence {seconds: 20}`},
 	} {
@@ -34,6 +36,6 @@ func TestDescribeOutage(t *testing.T) {
 				require.NoError(t, prototext.Unmarshal([]byte(text), statuses[index]))
 			}
 		}
-		require.Equal(t, expected, DescribeOutage(SummarizeOutage([]core.Member{{Site: "a"}, {Site: "b"}, {Site: "c"}}, statuses), time.Unix(0, 0)))
+		require.Equal(t, expected, DescribeOutage(SummarizeOutage([]core.Member{{Name: "a1", Site: "a"}, {Name: "b1", Site: "b"}, {Name: "c1", Site: "c"}}, statuses), time.Unix(0, 0)))
 	}
 }

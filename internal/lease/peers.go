@@ -192,6 +192,9 @@ func (h *Holder) GetStatus(now clock.Reading) *controlv1.LeaseStatus {
 		ControlSilence: durationpb.New(now.Boot.Sub(h.peers.controlHeardAt.Boot)),
 		IsVoting:       h.isWitness() && h.peers.witness.IsVoting(now),
 	}
+	if status.GetIsVoting() {
+		status.VotingShare = witness.GetShare(h.desired.GetFencing(), h.name)
+	}
 	if h.outage.allowance.Duration > 0 {
 		status.ExtensionRemaining = durationpb.New(h.outage.allowance.GetRemaining(now))
 	}

@@ -2,10 +2,10 @@
 
 - **Status:** fixed
 - **Found by:** independent testing of 349593ea
-- **Tests:** `TestStoppedRouterCountsTowardSealAfterLongestExtension` and `TestNodeRemovalIsStatementOnlyIfQuorumNeedsIt` in `internal/control/leader`
+- **Tests:** `TestRolloutNeedsNoOperatorAfterAnyTwoRoutersStopTogether`, `TestStoppedRouterCountsTowardSealAfterLongestExtension` and `TestNodeRemovalIsStatementOnlyIfQuorumNeedsIt` in `internal/control/leader`
 - **Changelog:** none
 - **Upgrade step:** none
-- **Cost:** A rollback still waits for the operator's command, and for 10 s after it.
+- **Cost:** A fleet of up to eight sites has more witnesses. If half of their weight stops together, a rollback waits for the operator's command, and for 10 s after it.
 
 ## Symptom
 
@@ -20,3 +20,5 @@ The leader replaces a witness only with a seal of the old set, because two silen
 
 `node remove --stopped` makes that statement for single routers, under the same [rule](../witness-leases.md#the-witness-set-and-the-upgrade-witness_setspml) and the same checks.
 On real processes, the rollback was active 10.2 s after the command.
+
+The command alone left the rollback waiting for an operator. The routers of a small fleet's site now [share its vote](../witness-leases.md#several-witnesses-in-a-site), so no two routers are a majority.

@@ -32,8 +32,10 @@
 //
 // # Witnesses
 //
-// The leader names one router of each site, once three sites have an undrained one. It replaces a witness that is
-// drained, removed or silent for 3 s, which needs a majority. During a change, every majority must hold in both sets. A
+// The leader names witnesses once three sites have an undrained router: up to three routers of each site in a fleet of
+// three or four sites, two up to eight sites, and otherwise one. Each site has the same weight, which its witnesses
+// share, and a majority is over half of the weight. The leader replaces a witness that is drained, removed or silent
+// for 3 s, which needs a majority. During a change, every majority must hold in both sets. A
 // router asks for an extension after half of its lease, and gets one TTL, at most 10 s.
 //
 // A wave's commit, a revocation, a drain and a removal are barriers: a witness that has one extends no earlier state.

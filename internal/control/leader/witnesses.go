@@ -16,8 +16,16 @@ import (
 	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
-// minWitnessCount is the size of the smallest set that tolerates the loss of a site.
-const minWitnessCount = 3
+const (
+	// minWitnessSiteCount is the number of sites in the smallest set that tolerates the loss of one.
+	minWitnessSiteCount = 3
+	// preferredWitnessCount is the size of a set that tolerates the loss of any four routers. A fleet with fewer sites names several routers of each.
+	preferredWitnessCount = 9
+)
+
+// witnessWeights has the weights of a site's witnesses, by their number. Every site has the same sum, so
+// that whole sites count alike. Two have unequal weights, or one router of each site would be exactly half.
+var witnessWeights = [...][]uint32{1: {9}, 2: {5, 4}, 3: {3, 3, 3}}
 
 const quorumRemedy = "start them or repair their network; for a router that is stopped and will not return, run `gulmora node remove --stopped NAME`, " +
 	"and for such a site `gulmora site drain SITE` and `gulmora site remove SITE`"
@@ -50,14 +58,9 @@ func (l *leader) isResponsive(member *controlv1.WitnessMember, now clock.Instant
 	return isCounted && l.findRunningView(member.GetName(), now) != nil
 }
 
-func hasQuorum(fencing *controlv1.Fencing, matches func(*controlv1.WitnessMember) bool) bool {
-	_, isQuorum := witness.FindSealEnd(fencing, func(member *controlv1.WitnessMember) (clock.Instant, bool) { return 0, matches(member) })
-	return isQuorum
-}
-
 // hasQuorumOf reports whether the witnesses that match are a quorum. It is true for a fleet without witnesses.
 func (l *leader) hasQuorumOf(matches func(*controlv1.WitnessMember) bool) bool {
-	return hasQuorum(l.state.GetFencing(), matches)
+	return witness.HasQuorum(l.state.GetFencing(), matches)
 }
 
 // hasSealQuorum reports whether the next barrier is expected to be sealed.
@@ -109,24 +112,22 @@ func (s step) proposeWitnesses() {
 	s.propose(proposal{entry: &controlv1.Entry{Operation: &controlv1.Entry_SetWitnesses{SetWitnesses: selected}}})
 }
 
-// selectWitnesses returns the next set. A silent witness that no router of its site can replace
-// stays, because it may be cut off only from the control group, unless the others would be no majority.
+// selectWitnesses returns the next set. The silent witnesses of a site without a responsive router
+// stay, because they may be cut off only from the control group, unless the others would be no majority.
 func (s step) selectWitnesses() []*controlv1.WitnessMember {
+	sites := slices.DeleteFunc(slices.Clone(s.state.ListSites()), func(site state.Site) bool { return !slices.ContainsFunc(site.Routers, s.state.IsRouterInService) })
 	var members []*controlv1.WitnessMember
-	siteCount, isResponsive := 0, func(member *controlv1.WitnessMember) bool { return s.isResponsive(member, s.now) }
-	for _, site := range s.state.ListSites() {
-		routers := slices.DeleteFunc(slices.Clone(site.Routers), func(router string) bool { return !s.state.IsRouterInService(router) })
-		siteCount += min(len(routers), 1)
-		if member := s.selectSiteWitness(site, routers); member != nil {
-			members = append(members, member)
-		}
+	for _, site := range sites {
+		members = append(members, s.selectSiteWitnesses(site, min((preferredWitnessCount+len(sites)-1)/len(sites), len(witnessWeights)-1))...)
 	}
-	if !hasQuorum(&controlv1.Fencing{Witnesses: members}, isResponsive) {
+	isResponsive := func(member *controlv1.WitnessMember) bool { return s.isResponsive(member, s.now) }
+	if !witness.HasQuorum(&controlv1.Fencing{Witnesses: members}, isResponsive) {
 		members = slices.DeleteFunc(members, func(member *controlv1.WitnessMember) bool { return !isResponsive(member) })
 	}
+	siteCount := len(slices.CompactFunc(slices.Clone(members), func(first, second *controlv1.WitnessMember) bool { return first.GetSite() == second.GetSite() }))
 	// During an upgrade, a first set of a few sites would make every rollout depend on those.
-	isFirstSetTooSmall := !s.state.HasWitnesses() && 2*len(members) <= siteCount
-	if len(members) < minWitnessCount || isFirstSetTooSmall || s.config.ExtensionLimit == 0 {
+	isFirstSetTooSmall := !s.state.HasWitnesses() && 2*siteCount <= len(sites)
+	if siteCount < minWitnessSiteCount || isFirstSetTooSmall || s.config.ExtensionLimit == 0 {
 		return nil
 	}
 	slices.SortFunc(members, func(first, second *controlv1.WitnessMember) int {
@@ -135,20 +136,34 @@ func (s step) selectWitnesses() []*controlv1.WitnessMember {
 	return members
 }
 
-// selectSiteWitness returns one of routers, which are those of site that are in service, or nil.
-func (s step) selectSiteWitness(site state.Site, routers []string) (selected *controlv1.WitnessMember) {
+// selectSiteWitnesses returns up to maxCount routers of site that are in service. It prefers the current witnesses, in the order of their weights.
+func (s step) selectSiteWitnesses(site state.Site, maxCount int) []*controlv1.WitnessMember {
+	currentWeights := map[string]uint32{}
 	for _, member := range s.state.GetFencing().GetWitnesses() {
-		if member.GetSite() == site.Name && !member.GetIsRemoved() && slices.Contains(routers, member.GetName()) {
-			selected = member
+		if member.GetSite() == site.Name && !member.GetIsRemoved() {
+			currentWeights[member.GetName()] = max(member.GetWeight(), 1)
 		}
 	}
-	if selected != nil && s.isResponsive(selected, s.now) {
-		return selected
-	}
-	for _, router := range routers {
-		if candidate := (&controlv1.WitnessMember{Name: router, Site: site.Name}); s.isResponsive(candidate, s.now) {
-			return candidate
+	var responsive, silent []*controlv1.WitnessMember
+	for _, router := range site.Routers {
+		switch member := (&controlv1.WitnessMember{Name: router, Site: site.Name, Weight: currentWeights[router]}); {
+		case !s.state.IsRouterInService(router):
+		case s.isResponsive(member, s.now):
+			responsive = append(responsive, member)
+		case member.GetWeight() > 0:
+			silent = append(silent, member)
 		}
+	}
+	selected := responsive
+	if len(selected) == 0 {
+		selected = silent
+	}
+	slices.SortStableFunc(selected, func(first, second *controlv1.WitnessMember) int {
+		return cmp.Compare(second.GetWeight(), first.GetWeight())
+	})
+	selected = selected[:min(len(selected), maxCount)]
+	for index, weight := range witnessWeights[len(selected)] {
+		selected[index].Weight = weight
 	}
 	return selected
 }

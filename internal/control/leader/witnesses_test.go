@@ -3,6 +3,7 @@ package leader_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
@@ -264,4 +266,53 @@ func TestRecoveryNeedsEveryRouterInOneRound(t *testing.T) {
 	require.Contains(t, f.getStatus().GetRecovery(), "waiting for routers s2-router to end their votes")
 	f.sites[2].isPartitioned = false
 	require.Less(t, f.runUntilRecovered(), 2*time.Second)
+}
+
+// newFleetOfThreeSites returns a fleet whose routers, routerCount in each site, are all witnesses. Each has an element in sites.
+func newFleetOfThreeSites(t *testing.T, routerCount int) *fleet {
+	f := newFleetWithLayout(t, true, slices.Repeat([]int{workersPerSite}, 3), slices.Repeat([]int{slotsPerWorker}, 3))
+	f.stepInterval = 100 * time.Millisecond
+	for _, first := range slices.Clone(f.sites) {
+		for index := 1; index < routerCount; index++ {
+			name := fmt.Sprint(first.name, "-router", index)
+			added := &site{name: first.name, holder: lease.NewHolder(core.NodeName(name), first.name, 1, nil), getTargetState: first.getTargetState}
+			added.sampleReport = func() *controlv1.SiteReport { return added.newStaticReport(workersPerSite) }
+			f.execute(fmt.Sprintf(`add_nodes {members {name: %q role: "router" site: %q address: "host:2"}}`, name, first.name))
+			f.sites = append(f.sites, added)
+		}
+	}
+	for _, s := range f.sites {
+		s.holder.StartWitness(f.now)
+	}
+	f.runFor(5 * time.Second)
+	require.Len(t, f.getStatus().GetWitnesses().GetWitnesses(), 3*routerCount)
+	return f
+}
+
+func TestRolloutNeedsNoOperatorAfterAnyTwoRoutersStopTogether(t *testing.T) {
+	for first := range 6 {
+		for second := range first {
+			f := newFleetOfThreeSites(t, 2)
+			f.sites[first].isPartitioned, f.sites[second].isPartitioned = true, true
+			f.runFor(11 * time.Second)
+			f.execute(startV2)
+			require.Less(t, f.runUntilState("active"), 2*time.Second, "routers %d and %d", first, second)
+		}
+	}
+}
+
+func TestWitnessesOfOneSiteAreNoMajorityHoweverManyTheyAre(t *testing.T) {
+	f := newFleetOfThreeSites(t, 3)
+	setPartitioned(f.sites[5:], true) // The leader then names only the first routers of s1 and s2.
+	f.runFor(5 * time.Second)
+	require.Equal(t, []string{"s0-router", "s0-router1", "s0-router2", "s1-router", "s2-router"}, f.getStatus().GetWitnesses().GetWitnesses())
+	setPartitioned(f.sites[1:3], true)
+	f.runFor(5 * time.Second)
+	require.True(t, f.getStatus().GetWitnesses().GetLacksQuorum())
+
+	for _, s := range f.sites[:5] {
+		s.isPartitioned = s.name == "s0"
+	}
+	f.runFor(2 * time.Second)
+	require.False(t, f.getStatus().GetWitnesses().GetLacksQuorum())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
+	"github.com/gulmora/gulmora/internal/lease/witness"
 )
 
 // GetFencing returns the barrier and the witnesses, or nil until a leader of cluster version 6 has set an extension limit.
@@ -198,7 +199,7 @@ func (s *State) checkRemainingWitnesses(command *controlv1.Command) error {
 			}
 			return !member.GetIsStopped() && member.GetIsRemoved()
 		})
-		if len(set) > 0 && 2*len(remaining) <= len(set) {
+		if !witness.HasQuorum(&controlv1.Fencing{Witnesses: set}, func(member *controlv1.WitnessMember) bool { return slices.Contains(remaining, member) }) {
 			return fmt.Errorf("this would leave %d of %d witnesses: drain those routers first, and repeat the command once the leader has replaced them", len(remaining), len(set))
 		}
 	}

@@ -27,7 +27,7 @@ type Fencing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest entry after which no older state may be extended.
 	BarrierIndex uint64 `protobuf:"varint,1,opt,name=barrier_index,json=barrierIndex,proto3" json:"barrier_index,omitempty"`
-	// At most one for each site, sorted by name. No lease is extended while it is empty.
+	// Sorted by name. No lease is extended while it is empty.
 	Witnesses []*WitnessMember `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The set that `witnesses` replaces, until the seal of that change has ended. A quorum needs a majority of both.
 	PreviousWitnesses []*WitnessMember `protobuf:"bytes,3,rep,name=previous_witnesses,json=previousWitnesses,proto3" json:"previous_witnesses,omitempty"`
@@ -130,7 +130,9 @@ type WitnessMember struct {
 	// The router has left the registry. It counts in the size of its set, and a later router of its name does not answer for it.
 	IsRemoved bool `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	// With is_removed: an operator has stated that it or its site is stopped. It counts toward a seal, and never toward an extension or a poll.
-	IsStopped     bool `protobuf:"varint,4,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	IsStopped bool `protobuf:"varint,4,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	// A majority of a set is over half of its weight, of which each site has the same. 0 means 1.
+	Weight        uint32 `protobuf:"varint,240,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *WitnessMember) GetIsStopped() bool {
 		return x.IsStopped
 	}
 	return false
+}
+
+func (x *WitnessMember) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 // SealReport is the state of a router's witness, sampled after the router saw Renewal.seen_index.
@@ -705,14 +714,15 @@ const file_gulmora_control_v1_fencing_proto_rawDesc = "" +
 	"\vfence_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"fenceDelay\x12B\n" +
 	"\x0fextension_limit\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0eextensionLimit\x12(\n" +
-	"\x10clock_rate_ratio\x18\a \x01(\x01R\x0eclockRateRatio\"u\n" +
+	"\x10clock_rate_ratio\x18\a \x01(\x01R\x0eclockRateRatio\"\x8e\x01\n" +
 	"\rWitnessMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\x03 \x01(\bR\tisRemoved\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x04 \x01(\bR\tisStopped\"\x8f\x02\n" +
+	"is_stopped\x18\x04 \x01(\bR\tisStopped\x12\x17\n" +
+	"\x06weight\x18\xf0\x01 \x01(\rR\x06weight\"\x8f\x02\n" +
 	"\n" +
 	"SealReport\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12#\n" +

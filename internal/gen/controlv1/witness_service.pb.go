@@ -705,7 +705,9 @@ type LeaseStatus struct {
 	// The time since the control group last confirmed a renewal, or since the router's start.
 	ControlSilence *durationpb.Duration `protobuf:"bytes,5,opt,name=control_silence,json=controlSilence,proto3" json:"control_silence,omitempty"`
 	// The router is a witness, and votes.
-	IsVoting      bool `protobuf:"varint,6,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	IsVoting bool `protobuf:"varint,6,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// With is_voting: the router's part of the weight of Fencing.witnesses, from 0 to 1.
+	VotingShare   float64 `protobuf:"fixed64,240,opt,name=voting_share,json=votingShare,proto3" json:"voting_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +784,13 @@ func (x *LeaseStatus) GetIsVoting() bool {
 	return false
 }
 
+func (x *LeaseStatus) GetVotingShare() float64 {
+	if x != nil {
+		return x.VotingShare
+	}
+	return 0
+}
+
 // Outage is the routers' view of a fleet whose leader does not answer.
 type Outage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -797,9 +806,11 @@ type Outage struct {
 	WitnessCount              int64    `protobuf:"varint,6,opt,name=witness_count,json=witnessCount,proto3" json:"witness_count,omitempty"`
 	VotingWitnessCount        int64    `protobuf:"varint,7,opt,name=voting_witness_count,json=votingWitnessCount,proto3" json:"voting_witness_count,omitempty"`
 	// Sorted by name.
-	Sites         []*OutageSite `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sites []*OutageSite `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`
+	// The voting witnesses are a majority.
+	HasWitnessQuorum bool `protobuf:"varint,240,opt,name=has_witness_quorum,json=hasWitnessQuorum,proto3" json:"has_witness_quorum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Outage) Reset() {
@@ -886,6 +897,13 @@ func (x *Outage) GetSites() []*OutageSite {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *Outage) GetHasWitnessQuorum() bool {
+	if x != nil {
+		return x.HasWitnessQuorum
+	}
+	return false
 }
 
 type OutageSite struct {
@@ -1008,7 +1026,7 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"\x17\n" +
 	"\x15GetLeaseStatusRequest\"Q\n" +
 	"\x16GetLeaseStatusResponse\x127\n" +
-	"\x06status\x18\x01 \x01(\v2\x1f.gulmora.control.v1.LeaseStatusR\x06status\"\xcc\x02\n" +
+	"\x06status\x18\x01 \x01(\v2\x1f.gulmora.control.v1.LeaseStatusR\x06status\"\xf0\x02\n" +
 	"\vLeaseStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\v2 .gulmora.control.v1.DesiredStateR\x05state\x127\n" +
 	"\tremaining\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tremaining\x12\x1f\n" +
@@ -1016,7 +1034,8 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"isExtended\x12J\n" +
 	"\x13extension_remaining\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x12extensionRemaining\x12B\n" +
 	"\x0fcontrol_silence\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0econtrolSilence\x12\x1b\n" +
-	"\tis_voting\x18\x06 \x01(\bR\bisVoting\"\x89\x03\n" +
+	"\tis_voting\x18\x06 \x01(\bR\bisVoting\x12\"\n" +
+	"\fvoting_share\x18\xf0\x01 \x01(\x01R\vvotingShare\"\xb8\x03\n" +
 	"\x06Outage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12%\n" +
@@ -1025,7 +1044,8 @@ const file_gulmora_control_v1_witness_service_proto_rawDesc = "" +
 	"\x1bextension_remaining_seconds\x18\x05 \x01(\x01H\x00R\x19extensionRemainingSeconds\x88\x01\x01\x12#\n" +
 	"\rwitness_count\x18\x06 \x01(\x03R\fwitnessCount\x120\n" +
 	"\x14voting_witness_count\x18\a \x01(\x03R\x12votingWitnessCount\x124\n" +
-	"\x05sites\x18\b \x03(\v2\x1e.gulmora.control.v1.OutageSiteR\x05sitesB\x1e\n" +
+	"\x05sites\x18\b \x03(\v2\x1e.gulmora.control.v1.OutageSiteR\x05sites\x12-\n" +
+	"\x12has_witness_quorum\x18\xf0\x01 \x01(\bR\x10hasWitnessQuorumB\x1e\n" +
 	"\x1c_extension_remaining_seconds\"\x9a\x01\n" +
 	"\n" +
 	"OutageSite\x12\x12\n" +

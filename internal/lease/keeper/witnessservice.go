@@ -94,6 +94,7 @@ func (k *Keeper) registerWitnessMetrics(metrics promauto.Factory) {
 	}
 	addFlag("gulmora_router_lease_extended", "1 while the router's lease depends on the witnesses, otherwise 0.", (*controlv1.LeaseStatus).GetIsExtended)
 	addFlag("gulmora_router_witness_voting", "1 while the router is a witness and votes, otherwise 0.", (*controlv1.LeaseStatus).GetIsVoting)
+	addGauge("gulmora_router_witness_voting_ratio", "The router's part of the witnesses' weight while it votes, otherwise 0. A majority has over 0.5.", (*controlv1.LeaseStatus).GetVotingShare)
 	addGauge("gulmora_router_witnesses", "Witnesses that the router's state names.", func(status *controlv1.LeaseStatus) float64 {
 		return float64(len(status.GetState().GetFencing().GetWitnesses()))
 	})

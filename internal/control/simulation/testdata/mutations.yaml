@@ -458,8 +458,8 @@
   faults: [split between sites]
   edits:
     - file: lease/witness/quorum.go
-      old: "len(set)/2 + 1"
-      new: "(len(set) + 1) / 2"
+      old: "totalWeight/2 + 1"
+      new: "(totalWeight + 1) / 2"
 - name: set-replaced-at-once
   rule: The previous witnesses count until the seal of the change has ended.
   unit_test: {package: control/state, name: TestWitnessSetChangesOnceItsSealHasEnded}
@@ -580,8 +580,8 @@
   faults: [shared witness]
   edits:
     - file: lease/witness/quorum.go
-      old: "2*answerCount < len(set)"
-      new: "2*(answerCount+1) < len(set)"
+      old: "2*answeredWeight < totalWeight"
+      new: "2*(answeredWeight+9) < totalWeight"
 
 # Site leases.
 - name: block-ignores-promise
