@@ -51,7 +51,7 @@ func TestForbiddenDependencies(t *testing.T) {
 
 func TestProtocolPackagesHaveNoIO(t *testing.T) {
 	imports := listDependencies(t, "Imports")
-	for _, importer := range []string{"bake", "control/state", "control/planner", "control/swapcheck", "lease", "control/leader", "control/recovery", "controlapi", "model/relay/scheduler", "router/balance", "router/suspect", "router/prefill", "router/spill", "router/retry", "router/waitqueue", "net/openaiwire", "worker/lifecycle"} {
+	for _, importer := range []string{"bake", "control/state", "control/planner", "control/swapcheck", "lease", "control/leader", "control/history", "control/recovery", "controlapi", "model/relay/scheduler", "router/balance", "router/suspect", "router/prefill", "router/spill", "router/retry", "router/waitqueue", "net/openaiwire", "worker/lifecycle"} {
 		require.NotEmpty(t, imports[importer])
 		for _, path := range imports[importer] {
 			if (importer == "control/leader" || importer == "control/recovery") && path == "log/slog" {

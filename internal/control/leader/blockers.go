@@ -119,7 +119,7 @@ func (a assessment) newSiteBlocker(site state.SiteGate) blocker {
 		result.remedy = "repeat the command with a longer --deadline"
 		return result
 	}
-	divergences := a.indexDivergences(a.now)
+	divergences := a.getHistory(a.now).IndexDivergences()
 	for _, router := range site.Routers {
 		if err := divergences[router]; err != nil {
 			result.reason, result.remedy = fmt.Sprintf("router %s %v", router, err), divergenceRemedy

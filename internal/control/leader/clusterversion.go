@@ -67,7 +67,7 @@ func (s step) proposeClusterVersion() {
 
 func (s step) canRaise() bool {
 	// The raise gives every member this leader's state, so that must continue what the routers have seen.
-	return s.state.IsRecovering() || !s.awaitsFirstReports(s.now) && !s.assessHistory(s.now).isLost
+	return s.state.IsRecovering() || !s.awaitsFirstReports(s.now) && s.getHistory(s.now).GetState() != controlv1.HistoryState_HISTORY_STATE_LOST
 }
 
 // newRaise uses the state to which the next proposal applies, if it commits.

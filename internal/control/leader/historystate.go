@@ -1,83 +1,43 @@
 package leader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 
+	"github.com/gulmora/gulmora/internal/control/history"
 	"github.com/gulmora/gulmora/internal/control/recovery"
-	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
 
-// historyAssessment combines the checks of all running routers.
-type historyAssessment struct {
-	isLost, needsOverride bool
-	// foreignNodes have the record of a control group that is not the fleet's.
-	foreignNodes map[string]bool
+const divergenceRemedy = "follow the advice in `gulmora status` for control_state_lost or foreign_record"
+
+func (l *leader) getHistory(now clock.Instant) history.Fleet {
+	return history.Fleet{State: l.state, IsLeaderNew: l.awaitsFirstReports(now), RunningRouters: func(yield func(string, history.Router) bool) {
+		for name, view := range l.routers {
+			if view.isRunning(now) && !yield(name, view.getHistoryRouter(now)) {
+				return
+			}
+		}
+	}}
 }
 
-// assessHistory takes one node of this control group as proof of a loss. Nodes of
-// another group are proof only if that is the fleet's group: the running one was then founded again.
-func (l *leader) assessHistory(now clock.Instant) historyAssessment {
-	divergentNodes := map[string]divergence{}
-	var votes []recovery.GroupVote
-	for router := range l.routers {
-		if view := l.findRunningView(router, now); view != nil {
-			maps.Copy(divergentNodes, view.history.divergentNodes)
-		}
-	}
-	assessment := historyAssessment{foreignNodes: map[string]bool{}}
-	for name, found := range divergentNodes {
-		switch {
-		case found.hasOtherGroup:
-			assessment.foreignNodes[name] = true
-			votes = append(votes, recovery.GroupVote{Position: found.position, IsRouter: l.routers[name] != nil})
-		case found.isLogIntact:
-			assessment.needsOverride = true
-		default:
-			assessment.isLost = true
-		}
-	}
-	if len(votes) == 0 {
-		return assessment
-	}
-	if _, isOther := recovery.SelectFleetGroup(l.state.GetDesiredState(), l.countContinuingNodes(divergentNodes, now), votes); isOther {
-		return historyAssessment{isLost: true}
-	}
-	return assessment
+func (v *routerView) getHistoryRouter(now clock.Instant) history.Router {
+	return history.Router{Check: &v.history, Workers: v.workers, WorkerCheck: v.recordCheck, IsNew: now.Sub(v.firstReceivedAt) < reportLifetime}
 }
 
-// countContinuingNodes counts the running routers and workers that have a record, and are not in divergentNodes.
-func (l *leader) countContinuingNodes(divergentNodes map[string]divergence, now clock.Instant) int {
-	hasRecord := map[string]bool{}
-	for router := range l.routers {
-		view := l.findRunningView(router, now)
-		if view == nil {
-			continue
-		}
-		hasRecord[router] = view.history.hasRecord
-		for _, worker := range view.workers {
-			hasRecord[worker.GetName()] = recovery.IsOwnVote(l.state.GetDesiredState(), controlapi.GetPosition(worker.GetEpochRecord(), nil))
-		}
-	}
-	maps.DeleteFunc(hasRecord, func(name string, hasRecord bool) bool { return !hasRecord || divergentNodes[name].cause != nil })
-	return len(hasRecord)
+// checkRouterHistory is history.Fleet.CheckRenewal for the sender of request.
+func (l *leader) checkRouterHistory(request *controlv1.RenewRequest) error {
+	view, now := cmp.Or(l.routers[request.GetRenewal().GetRouter()], &routerView{}), l.readClock()
+	return l.getHistory(now).CheckRenewal(request, view.getHistoryRouter(now))
 }
 
-func (l *leader) getHistoryState(now clock.Instant) controlv1.HistoryState {
-	assessment := l.assessHistory(now)
-	confirmedCount, routerCount := l.countRouters(now, func(check historyCheck) bool { return check.refusal == nil })
-	switch {
-	case assessment.isLost:
-		return controlv1.HistoryState_HISTORY_STATE_LOST
-	case 2*confirmedCount <= routerCount && routerCount > 0 && l.awaitsFirstReports(now) && !l.state.IsRecovering():
-		return controlv1.HistoryState_HISTORY_STATE_UNCONFIRMED
-	case assessment.needsOverride:
-		return controlv1.HistoryState_HISTORY_STATE_NEEDS_OVERRIDE
-	default:
-		return controlv1.HistoryState_HISTORY_STATE_CONFIRMED
+// discardDivergentCapacity keeps the site of a router with another history below the
+// gate. A group that has lost entries therefore commits no wave of its own.
+func (l *leader) discardDivergentCapacity(request *controlv1.RenewRequest) {
+	if view := l.routers[request.GetRenewal().GetRouter()]; history.CheckPosition(l.state, request) != nil || view != nil && view.history.GetDivergence() != nil {
+		request.Renewal.Capacity = nil
 	}
 }
 
@@ -86,28 +46,25 @@ func (c *Coordinator) AcceptsOverride(isRestore bool) bool {
 	if c.leader == nil {
 		return false
 	}
-	now := c.readClock()
-	switch c.leader.getHistoryState(now) {
+	fleet := c.leader.getHistory(c.readClock())
+	switch fleet.GetState() {
 	case controlv1.HistoryState_HISTORY_STATE_LOST:
 		return true
 	case controlv1.HistoryState_HISTORY_STATE_NEEDS_OVERRIDE:
 		return !isRestore
 	default:
 		return c.checkRecoveryRequester() != nil || isRestore && c.leader.checkRecoverySource() != nil ||
-			!recovery.HasVersions(c.state.GetDesiredState()) && len(c.leader.assessHistory(now).foreignNodes) > 0
+			!recovery.HasVersions(c.state.GetDesiredState()) && fleet.HasForeignNodes()
 	}
 }
 
-// IsHistoryConfirmed implements consensus.Application. A router that has seen an unfinished recovery counts, because its record continues the log.
+// IsHistoryConfirmed implements consensus.Application.
 func (c *Coordinator) IsHistoryConfirmed() bool {
 	if c.leader == nil {
 		return false
 	}
-	now := c.readClock()
-	continuingCount, routerCount := c.leader.countRouters(now, func(check historyCheck) bool {
-		return check.refusal == nil || errors.Is(check.refusal, errOpenRecovery)
-	})
-	return (continuingCount > 0 || routerCount == 0) && CheckHistoryState(c.leader.getHistoryState(now)) == nil
+	fleet := c.leader.getHistory(c.readClock())
+	return fleet.HasContinuingRouter() && CheckHistoryState(fleet.GetState()) == nil
 }
 
 // CheckHistoryState returns why a group in state must accept no command and give no backup, or nil.
@@ -131,7 +88,7 @@ func (c *Coordinator) CheckHistory(command *controlv1.Command) error {
 	}
 	now := c.readClock()
 	if !c.state.IsRecovering() {
-		return CheckHistoryState(l.getHistoryState(now))
+		return CheckHistoryState(l.getHistory(now).GetState())
 	}
 	if err := c.checkRecoveryRequester(); err != nil {
 		return RejectionError{err}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/gulmora/gulmora/internal/control/history"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -55,7 +56,7 @@ func (c *Coordinator) Renew(request *controlv1.RenewRequest, reply func(*control
 	c.leader.discardDivergentCapacity(request)
 	c.leader.queuedRenewals = append(c.leader.queuedRenewals, queued)
 	c.leader.updateRouterView(queued)
-	if isFleetRecord := c.leader.records.AddRenewal(request); isFleetRecord && c.leader.checkPosition(request) == nil {
+	if isFleetRecord := c.leader.records.AddRenewal(request); isFleetRecord && history.CheckPosition(c.state, request) == nil {
 		c.restoreAccess(request)
 		c.leader.queueBlocks(request, queued.receivedAt.Boot)
 	}
@@ -126,7 +127,7 @@ func (l *leader) newRenewResponse(queued queuedRenewal, index uint64, ttl time.D
 	if requester := l.leadership.Requester; l.state.IsRecovering() {
 		response.RecoveryRequester = &controlv1.Credential{Name: string(requester.Name), Generation: requester.CredentialGeneration}
 	}
-	if err := l.checkRouterHistory(queued.request); errors.Is(err, errHistoryUnconfirmed) {
+	if err := l.checkRouterHistory(queued.request); errors.Is(err, history.ErrUnconfirmed) {
 		response.Refusal = fmt.Sprintf("router %s %v", renewal.GetRouter(), err)
 	} else if err != nil {
 		response.Refusal = fmt.Sprintf("router %s %v: %s", renewal.GetRouter(), err, divergenceRemedy)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gulmora/gulmora/internal/control/history"
 	"github.com/gulmora/gulmora/internal/control/state"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/workerdelta"
@@ -20,7 +21,7 @@ type routerView struct {
 	report     *controlv1.SiteReport
 	diskError  string
 	roundTrip  time.Duration
-	history    historyCheck
+	history    history.Check
 	seal       sealReply
 	// firstReceivedAt is when this incarnation began to renew without a gap.
 	firstReceivedAt clock.Instant
@@ -53,7 +54,7 @@ func (l *leader) updateRouterView(queued queuedRenewal) {
 	}
 	if l.findRunningView(renewal.GetRouter(), queued.receivedAt.Boot) == nil {
 		l.plan = nil // It lacks this router's load.
-		view.history, view.firstReceivedAt = historyCheck{}, queued.receivedAt.Boot
+		view.history, view.firstReceivedAt = history.Check{}, queued.receivedAt.Boot
 	} else if renewal.GetIncarnation() != view.renewal.GetIncarnation() {
 		view.firstReceivedAt = queued.receivedAt.Boot
 	}
@@ -92,10 +93,14 @@ func (l *leader) getLatestRenewal(holder *controlv1.Holder) *controlv1.Renewal {
 
 // findRunningView returns the view of a router that is renewing, or nil.
 func (l *leader) findRunningView(router string, now clock.Instant) *routerView {
-	if view := l.routers[router]; view != nil && now.Sub(view.receivedAt) <= reportLifetime && !view.renewal.GetRelinquished() {
+	if view := l.routers[router]; view != nil && view.isRunning(now) {
 		return view
 	}
 	return nil
+}
+
+func (v *routerView) isRunning(now clock.Instant) bool {
+	return now.Sub(v.receivedAt) <= reportLifetime && !v.renewal.GetRelinquished()
 }
 
 func (l *leader) getLongestRoundTrip(now clock.Instant) time.Duration {

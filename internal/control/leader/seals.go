@@ -3,6 +3,7 @@ package leader
 import (
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/control/history"
 	"github.com/gulmora/gulmora/internal/core/clock"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease/witness"
@@ -79,7 +80,7 @@ func (l *leader) recordSealReply(view *routerView, queued queuedRenewal) {
 	request := queued.request
 	proposedAt, isKnown := l.findProposalTime(request.GetRenewal().GetSeenIndex())
 	hasKnownBarrier := l.state.IsRecovering() || request.GetSeal().GetBarrierIndex() <= l.state.GetDesiredState().GetLogIndex()
-	if isKnown && hasKnownBarrier && l.checkPosition(request) == nil {
+	if isKnown && hasKnownBarrier && history.CheckPosition(l.state, request) == nil {
 		view.seal = sealReply{request.GetSeal(), clock.Deadline{Start: proposedAt, Duration: witness.MaxExtension}, queued.receivedAt.Boot}
 		l.sealing.hasNewReply = true
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/gulmora/gulmora/internal/control/history"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/workerdelta"
 	"github.com/gulmora/gulmora/internal/core/clock"
@@ -18,7 +19,7 @@ type workerView struct {
 	workers      []*controlv1.WorkerReport
 	knowsWorkers bool
 	// recordCheck is replaced with workers.
-	recordCheck *recordCheck
+	recordCheck *history.WorkerCheck
 	// workersSeenIndex is the SeenIndex of the latest renewal that confirmed workers, from the router that sent them.
 	workersSeenIndex  uint64
 	workersReceivedAt clock.Instant
@@ -64,7 +65,7 @@ func (l *leader) updateWorkerView(view *routerView, request *controlv1.RenewRequ
 func (v *routerView) addList(list workerdelta.List) {
 	v.lists = workerdelta.AppendList(v.lists, list)
 	v.workers, v.knowsWorkers, v.workersReceivedAt = list.Workers, true, v.receivedAt
-	v.recordCheck = &recordCheck{}
+	v.recordCheck = &history.WorkerCheck{}
 }
 
 func (v *routerView) hasOwnWorkers() bool { return len(v.lists) > 0 }
@@ -74,7 +75,7 @@ func (v *routerView) shareWorkers(reporter *routerView) {
 	v.workers, v.knowsWorkers, v.workersSeenIndex, v.workersReceivedAt = reporter.workers, true, reporter.workersSeenIndex, reporter.workersReceivedAt
 	v.recordCheck = reporter.recordCheck
 	if unreached := v.coverage.GetUnreachedWorkers(); len(unreached) > len(reporter.coverage.GetUnreachedWorkers()) {
-		v.recordCheck = &recordCheck{}
+		v.recordCheck = &history.WorkerCheck{}
 		v.workers = slices.DeleteFunc(slices.Clone(v.workers), func(worker *controlv1.WorkerReport) bool {
 			_, isUnreached := slices.BinarySearch(unreached, worker.GetName())
 			return isUnreached

@@ -153,7 +153,7 @@ func (o *siteObservation) setWorkerFigures(status *controlv1.SiteStatus, desired
 
 // listNodeStatuses leaves the states of origins and other control nodes unknown.
 func (l *leader) listNodeStatuses(sites map[string]*siteObservation, workers []siteWorker, now clock.Instant) []*controlv1.NodeStatus {
-	reports, divergences, hasLease := indexReports(workers), l.indexDivergences(now), map[string]bool{}
+	reports, divergences, hasLease := indexReports(workers), l.getHistory(now).IndexDivergences(), map[string]bool{}
 	for _, router := range l.listRouters(state.IsLive) {
 		hasLease[router] = true
 	}

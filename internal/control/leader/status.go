@@ -49,7 +49,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		ClusterVersion:  c.state.GetClusterVersion(),
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),
-		HistoryState:    l.getHistoryState(now),
+		HistoryState:    l.getHistory(now).GetState(),
 		Witnesses:       l.describeWitnesses(now),
 	}
 	if queued := c.state.GetQueuedRollout(); queued != rollout {

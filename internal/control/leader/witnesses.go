@@ -100,7 +100,7 @@ func (s step) proposeWitnesses() {
 		return
 	}
 	// A witness that has not found this leader yet is not silent.
-	if s.state.HasWitnesses() && s.awaitsFirstReports(s.now) || CheckHistoryState(s.getHistoryState(s.now)) != nil {
+	if s.state.HasWitnesses() && s.awaitsFirstReports(s.now) || CheckHistoryState(s.getHistory(s.now).GetState()) != nil {
 		return
 	}
 	selected := &controlv1.SetWitnesses{Witnesses: s.selectWitnesses()}

@@ -36,7 +36,7 @@ const (
 	ShardProtocol
 )
 
-var coordinatorPackages = []string{"control/leader", "control/planner", "control/recovery", "control/state"}
+var coordinatorPackages = []string{"control/history", "control/leader", "control/planner", "control/recovery", "control/state"}
 
 var (
 	mutationSeedCount     = flag.Uint64("mutation-seeds", 5000, "number of seeds within which TestMutations must detect each mutation")
