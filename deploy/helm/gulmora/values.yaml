@@ -7,6 +7,8 @@ imagePullPolicy: IfNotPresent
 imagePullSecrets: []
 # Of workers and routers. The other roles have theirs in their Secrets.
 logLevel: INFO
+# The site's region (docs/regions.md). It replaces the one in the routers' token.
+region: ""
 # Workers and routers register their machine's address, for a fleet whose pod addresses are not routed between sites.
 hostNetwork: false
 # The pods' primary addresses are IPv6.

@@ -55,7 +55,7 @@ With --plan, each argument is a directory with results of 'lab hosts play'.`,
 	flags.DurationVar(&options.input.Facts.ClockUncertainty, "clock-uncertainty", 0, "largest offset between two machines' clocks; order within a history is always exact")
 	flags.StringVar(&options.runPath, "run", "", "YAML `file` with the run's rollouts, commits, faults and windows")
 	flags.StringVar(&options.planDirectory, "plan", "", "`directory` from 'lab hosts plan', which replaces --weights, --run and --worker-logs")
-	flags.StringVar(&options.workerLogDirectory, "worker-logs", "", "`directory` with NAME.log for each worker in the cluster file, to check the run file's commits")
+	flags.StringVar(&options.workerLogDirectory, "worker-logs", "", "`directory` with NAME.log for each worker in the cluster file, to check residency and the run file's commits")
 	flags.StringVar(&options.summaryPath, "summary", "", "write a small mergeable summary to this `file`, which ends in .summary")
 	flags.StringVarP(&options.outputDirectory, "output", "o", "", "write report.txt, report.json and report.html to this `directory`")
 	command.MarkFlagsMutuallyExclusive("weights", "skip-token-check")
@@ -138,8 +138,8 @@ func (o *checkOptions) validateFlags() error {
 		return cliutil.NewUsageError("--summary is %q, expected a name that ends in %s", o.summaryPath, summaryExtension)
 	case o.input.Facts.ClockUncertainty < 0:
 		return cliutil.NewUsageError("--clock-uncertainty is %v, expected 0 or more", o.input.Facts.ClockUncertainty)
-	case (len(o.input.Facts.Commits) > 0) != (o.workerLogDirectory != ""):
-		return cliutil.NewUsageError("--worker-logs and commits in the --run file require each other")
+	case len(o.input.Facts.Commits) > 0 && o.workerLogDirectory == "":
+		return cliutil.NewUsageError("commits in the --run file require --worker-logs")
 	}
 	return nil
 }
@@ -170,7 +170,7 @@ func (o *checkOptions) loadWorkerRecords(command *cobra.Command) error {
 		return err
 	}
 	facts := &o.input.Facts
-	facts.Workers = file.MembersWithRole(core.RoleWorker)
+	facts.Workers, facts.Routers = file.MembersWithRole(core.RoleWorker), file.MembersWithRole(core.RoleRouter)
 	for _, worker := range facts.Workers {
 		log, err := os.Open(filepath.Join(o.workerLogDirectory, string(worker.Name)+".log"))
 		if err != nil {

@@ -10,7 +10,7 @@
 {{- end }}
 {{- $context := dict "root" . "role" "router" "maxUnavailable" 1 "port" $router.servicePort "targetPort" "client"
   "directory" "/var/lib/gulmora/node"
-  "flags" (list (printf "--client-listen=:%v" $router.clientPort))
+  "flags" (list (printf "--client-listen=:%v" $router.clientPort) (printf "--region=%s" .Values.region))
   "mounts" $mounts "volumes" $volumes }}
 {{ include "gulmora.joiningResources" $context }}
 ---
