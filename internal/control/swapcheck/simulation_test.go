@@ -71,8 +71,10 @@ type simulation struct {
 	getLogprobError func(loadEvent) float32
 	streamCount     float64
 	hasCutoverQueue bool
-	updateCount     int
-	loads           []loadEvent
+	// regionalStreamCounts is keyed by the site, each of which is a region.
+	regionalStreamCounts map[core.RegionName]float64
+	updateCount          int
+	loads                []loadEvent
 	// independentResults has the version's name and the result of each start or reference load so far.
 	independentResults map[[2]string]bool
 }
@@ -171,10 +173,10 @@ func (s *simulation) settle() {
 
 func (s *simulation) measureFleet() swapcheck.Fleet {
 	fleet := swapcheck.Fleet{Desired: s.desired, StreamCount: s.streamCount, SlackShare: 0.15, IsRollingOut: s.desired.GetTarget() != nil}
-	fleet.HasCutoverQueue = s.hasCutoverQueue
+	fleet.HasCutoverQueue, fleet.RegionalStreamCounts = s.hasCutoverQueue, s.regionalStreamCounts
 	for _, worker := range s.workers {
 		if member := controlapi.FindMember(s.desired.GetRegistry(), worker.name); !worker.isDown && worker.report != nil {
-			measured := swapcheck.Worker{Member: member, Report: worker.report}
+			measured := swapcheck.Worker{Member: member, Report: worker.report, Region: core.RegionName(member.GetSite())}
 			if !member.GetDrained() {
 				measured.Slots = workerSlots
 			}
