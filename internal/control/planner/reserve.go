@@ -7,13 +7,13 @@ import (
 
 // keepReserve keeps a version without cohorts loaded on enough workers for its open
 // streams to resume after the loss of any one site or worker. It uses only slots that
-// Incoming does not need for the whole load, so it delays no wave.
+// Incoming does not need for the whole load and the queue, so it delays no wave.
 func (a allocator) keepReserve(role Role) {
 	streamCount := a.countStreams(role)
 	if streamCount == 0 || !a.Cohorts[role].IsEmpty() {
 		return
 	}
-	spareSlots := a.sumSlots(matchPlanned(Incoming)) - a.margin.getSlots(a.totalStreams)
+	spareSlots := a.sumSlots(matchPlanned(Incoming)) - a.margin.getSlots(a.totalStreams) - a.QueuedCount
 	totalSlots := a.sumSlotsBySite(matchAll)
 	for {
 		plannedSlots, siteSlots := a.sumSlots(matchPlanned(role)), a.sumSlotsBySite(matchPlanned(role))

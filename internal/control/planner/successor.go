@@ -30,6 +30,8 @@ func (p *pool) newSuccessor() *successor {
 	// The successor's streams grow as those of the pool end. A worker that starts to drain now adds slots after one reload.
 	survivorCount := p.countStreams(p.role) * (1 - p.getTurnover(p.reloadTime+packingLead))
 	neededSlots := max(p.margin.getSlotsForOpenStreams(max(p.totalStreams-survivorCount, 0), p.countStreams(role)), p.ColdPrefillSlots/maxPrefillUtilization)
+	// Only the slots above the demand shorten a queue.
+	neededSlots += p.QueuedCount
 	return &successor{
 		pool: p, role: role, neededSlots: neededSlots, neededShare: neededSlots / p.sumSlots(matchAll),
 		slots: p.sumSlots(matchPlanned(role)), siteSlots: p.sumSlotsBySite(matchPlanned(role)),

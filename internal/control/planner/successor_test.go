@@ -30,6 +30,14 @@ func TestOldStreamsLeaveTheirSiteOnlyForAWorkerThatIsNeeded(t *testing.T) {
 	}
 }
 
+func TestQueueTakesTheWorkersThatOldStreamsDoNotFill(t *testing.T) {
+	for queuedCount, expectedKeptCount := range map[float64]int{0: 6, 300: 3, 1000: 2} {
+		f := newMovedFleet(5, 0.7, 30)
+		f.QueuedCount = queuedCount
+		require.Equal(t, expectedKeptCount, len(f.Workers)-len(f.listAssigned()), "%v queued requests", queuedCount)
+	}
+}
+
 func TestOldStreamsStayUntilTheirSlotsAreNeededWithinAReload(t *testing.T) {
 	countKept := func(loadDuration time.Duration) int {
 		f := newTestFleet(6, 5, 100, loadDuration).withMovedShare(1).withLoad(0.6).withIncoming(6*3, statesReady, 0)
