@@ -18,6 +18,8 @@
 //
 //   - The other workers must carry the load with capacity_slack and three standard deviations of random arrivals. The
 //     worker returns to service after 30 s without the first, or 3 s without two deviations outside a cutover.
+//   - The second of a scope returns after 10 s in which it would lengthen a cutover by over half a reload, as in a
+//     fleet of 36 workers above 75% utilization.
 //   - It also returns if its site has no other worker, or meets the gate only with it: after 3 s, or up to 30 s while
 //     it loads.
 //   - Another worker replaces one that fails to start, is outvoted, or is unreachable for 5 min. After two failures

@@ -319,9 +319,9 @@ func TestOneOfTwoWorkersThatRepeatTheirDifferenceStops(t *testing.T) {
 
 func TestReferencesReturnToServiceWhenTheLoadNeedsThem(t *testing.T) {
 	s := newSettledSimulation(t, 20, nil)
-	s.streamCount = 1700
+	s.streamCount, s.hasCutoverQueue = 1700, true
 	s.runFor(20 * time.Second)
-	s.streamCount = 1500
+	s.streamCount, s.hasCutoverQueue = 1300, false
 	s.settle()
 	require.Len(t, s.listReferences(), 2, "the queue of a cutover is no reason")
 	s.streamCount = 1600
@@ -333,6 +333,31 @@ func TestReferencesReturnToServiceWhenTheLoadNeedsThem(t *testing.T) {
 	s.streamCount = 1000
 	s.runFor(10 * time.Minute)
 	require.Len(t, s.listReferences(), 2)
+}
+
+func TestSecondReferenceDoesNotLengthenTheCutoverOfABusyFleet(t *testing.T) {
+	for name, test := range map[string]struct {
+		workerCount            int
+		utilization            float64
+		expectedReferenceCount int
+	}{
+		"moderate load": {36, 0.65, 2},
+		"high load":     {36, 0.8, 1},
+		"large fleet":   {100, 0.8, 2},
+	} {
+		streamCount := test.utilization * 100 * float64(test.workerCount)
+		loadedLater := newSettledSimulation(t, test.workerCount, nil)
+		loadedLater.streamCount = streamCount
+		loadedLater.runFor(15 * time.Second)
+		require.Len(t, loadedLater.listReferences(), test.expectedReferenceCount, name)
+		loadedLater.runFor(12 * time.Minute)
+		require.Len(t, loadedLater.listReferences(), test.expectedReferenceCount, name)
+
+		loadedFirst := newSimulation(t, test.workerCount, nil)
+		loadedFirst.streamCount = streamCount
+		loadedFirst.settle()
+		require.Len(t, loadedFirst.listReferences(), test.expectedReferenceCount, name)
+	}
 }
 
 func TestReferenceReturnsAtOnceToAFleetThatIsAboutToQueue(t *testing.T) {

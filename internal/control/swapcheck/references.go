@@ -105,7 +105,7 @@ func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) 
 		switch {
 		case isUseless || engine.GetError() != "" || j.isNeededBySite(fleet, worker):
 			names = append(names, worker.getName())
-		case (isOverloaded[""] || isOverloaded[worker.Region]) && worker.Slots > 0:
+		case worker.Slots > 0 && (isOverloaded[""] || isOverloaded[worker.Region] || len(names) == 0 && j.isTooCostly(fleet, worker)):
 			// The next round counts its slots.
 			names, j.selectableAt = append(names, worker.getName()), j.now.Add(reselectionDelay)
 			isOverloaded[""], isOverloaded[worker.Region] = false, false
@@ -165,22 +165,26 @@ func (j *Job) selectReferences(fleet Fleet, scopes []*scopeView) (selected []*Wo
 		return nil
 	}
 	sites, spareSlots := fleet.measureSites()
-	regionalSpareSlots := map[core.RegionName]float64{}
+	servingSlots, regionalSpareSlots := fleet.sumServingSlots(), map[core.RegionName]float64{}
 	for region := range fleet.RegionalStreamCounts {
 		_, regionalSpareSlots[region] = fleet.selectRegion(region).measureSites()
 	}
 	for _, scope := range scopes {
 		candidates := scope.listReferenceCandidates()
-		for range scope.countMissingReferences(j.references) {
+		missingCount := scope.countMissingReferences(j.references)
+		for index := range missingCount {
+			isRedundant := missingCount-index < scope.getReferenceLimit()
 			candidates = slices.DeleteFunc(candidates, func(worker *Worker) bool {
 				regionalSlots, hasKeys := regionalSpareSlots[worker.Region]
-				return worker.Slots >= spareSlots || hasKeys && worker.Slots >= regionalSlots || !sites[worker.Member.GetSite()].canSpare(worker) || slices.Contains(selected, worker)
+				isTooCostly := isRedundant && fleet.getCutoverCost(servingSlots-worker.Slots, worker.Slots) > maxSelectedCost
+				isNeeded := worker.Slots >= spareSlots || hasKeys && worker.Slots >= regionalSlots || !sites[worker.Member.GetSite()].canSpare(worker)
+				return isTooCostly || isNeeded || slices.Contains(selected, worker)
 			})
 			if len(candidates) == 0 {
 				break
 			}
 			worker := slices.MinFunc(candidates, sites.compareCandidates)
-			selected, spareSlots = append(selected, worker), spareSlots-worker.Slots
+			selected, spareSlots, servingSlots = append(selected, worker), spareSlots-worker.Slots, servingSlots-worker.Slots
 			sites[worker.Member.GetSite()].addReference(worker)
 			if _, hasKeys := regionalSpareSlots[worker.Region]; hasKeys {
 				regionalSpareSlots[worker.Region] -= worker.Slots
@@ -201,12 +205,16 @@ func (s *scopeView) listReferenceCandidates() (candidates []*Worker) {
 	return candidates
 }
 
+func (s *scopeView) getReferenceLimit() int {
+	return min(s.workerCount/workersPerReference, ConfirmerCount)
+}
+
 func (s *scopeView) countMissingReferences(references []Worker) int {
 	failureCount := len(s.stored.GetReferenceFailures())
 	if s.stored.GetBanReason() != "" || failureCount >= maxFailureCount || failureCount >= maxUnqualifiedFailureCount && !s.stored.GetHasQualifiedReference() {
 		return 0
 	}
-	count := min(s.workerCount/workersPerReference, ConfirmerCount)
+	count := s.getReferenceLimit()
 	for _, worker := range references {
 		if controlapi.IsSameScope(worker.Report.GetReference().GetScope(), s.scope) {
 			count--
