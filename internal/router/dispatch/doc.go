@@ -89,7 +89,8 @@
 // During a rollout, a request also waits while every worker exceeds balance.MaxStartBacklog,
 // for up to half of its timeout, so that it can take a worker that finishes loading later, or one of another site. Peers then
 // report their longest wait. A request that has waited 0.5 s and a round trip longer than
-// that joins the peer's queue, in order of arrival, for up to spill.TransferTimeout.
+// that joins the peer's queue, in order of arrival, for up to spill.TransferTimeout. A short prompt overtakes up to
+// maxOvertakeDuration of the queue, but only to a worker that has more free slots than it can prefill.
 //
 // # Resumption and migration
 //

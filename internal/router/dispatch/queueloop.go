@@ -51,10 +51,16 @@ func retryQueues(slots *scheduler, keys []waitqueue.Key) {
 	}
 }
 
-// retryQueue routes the streams that wait for key in order, until one stays queued.
+// retryQueue routes the streams that wait for key in order, after the short prompts that may overtake them.
 func retryQueue(slots *scheduler, key waitqueue.Key) (hasAdvanced bool) {
+	retryStreams(slots, key, func() *Stream { return slots.findShortPromptLocked(key, time.Now()) })
+	return retryStreams(slots, key, func() *Stream { return slots.queue.FindFirst(key) })
+}
+
+// retryStreams routes the results of findLocked, until one is nil or stays queued for key.
+func retryStreams(slots *scheduler, key waitqueue.Key, findLocked func() *Stream) (hasAdvanced bool) {
 	for ; ; hasAdvanced = true {
-		first := callWithLock(slots, func() *Stream { return slots.queue.FindFirst(key) })
+		first := callWithLock(slots, findLocked)
 		if first == nil || retryQueuedStream(first, key) {
 			return hasAdvanced
 		}

@@ -192,6 +192,7 @@ func (s *Stream) getSlotQueue() waitqueue.Key {
 
 func (s *Stream) getQueuePosition(key waitqueue.Key) waitqueue.Position {
 	position := waitqueue.Position{Key: key, StartedAt: s.retry.budget.GetStartTime().Add(-s.retry.ingressWait), Deadline: s.retry.budget.GetDeadline()}
+	position.PromptSize = openaiwire.GetPromptSize(s.request)
 	if endsAt := s.retry.isolationEndsAt; key.Reason == waitqueue.Isolation && !s.isFromPeer && endsAt.Before(position.Deadline) {
 		// The youngest request at a crash, which is its likeliest cause, waits longest and goes first.
 		position.StartedAt, position.Deadline = position.StartedAt.Add(time.Duration(s.request.GetCrashAgeMilliseconds())*time.Millisecond), endsAt

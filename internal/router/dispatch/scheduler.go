@@ -145,15 +145,15 @@ func (s *scheduler) applyPeerCapacity(sender *upstream, capacity *routerv1.Capac
 }
 
 // assignSlot prefers a healthy worker that is not saturated, then a peer, then any worker that can serve request, a saturated peer, and then the queue of a peer or a relay.
-// It returns the zero attempt if there is none, or if a queued stream precedes position. Otherwise it dequeues entry.
+// It returns the zero attempt if there is none, or if a queued stream precedes position and request may not overtake it. Otherwise it dequeues entry.
 func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position waitqueue.Position) attempt {
 	if request.isMigration {
 		return s.assignMigrationSlot(request)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue.HasPredecessor(entry, position) {
-		return attempt{}
+	if assigned := s.assignShortPromptSlotLocked(request, entry, position.Key); assigned.upstream != nil || s.queue.HasPredecessor(entry, position) {
+		return assigned
 	}
 	if s.queue.HasRegionalPredecessor(entry, position) {
 		request.awaitedRegion = s.region.getRegion()
@@ -228,7 +228,7 @@ func (s *scheduler) reserveSlotLocked(request *slotRequest, chosen placement) at
 	request.cachedSize = chosen.cachedSize
 	if !target.isPeer() && request.prefillByteCount > 0 {
 		reserved.prefillByteCount = int32(max(request.prefillByteCount-chosen.cachedSize, 1))
-		request.backlog = prefill.Backlog{PromptCount: chosen.backlogCount, NewestAge: min(request.now.Sub(previousAt), request.now.Sub(chosen.backlogGrewAt))}
+		request.backlog = prefill.Backlog{PromptCount: chosen.backlogCount, ByteCount: chosen.backlogSize, NewestAge: min(request.now.Sub(previousAt), request.now.Sub(chosen.backlogGrewAt))}
 		target.prefillCount.Add(1)
 		target.prefillByteCount.Add(int64(reserved.prefillByteCount))
 	}

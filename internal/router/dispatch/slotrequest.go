@@ -71,9 +71,9 @@ type placement struct {
 	isBusy bool
 	// isSaturated means that upstream is a worker with a slot, to which an idle one of another site is preferable. lacksKVMemory is one cause.
 	isSaturated, lacksKVMemory bool
-	// cachedSize is the part of the prompt that the worker has. backlogCount prompts precede it there, and another router last added one at backlogGrewAt.
-	cachedSize, backlogCount int
-	backlogGrewAt            time.Time
+	// cachedSize is the part of the prompt that the worker has. backlogCount prompts of backlogSize precede it there, and another router last added one at backlogGrewAt.
+	cachedSize, backlogCount, backlogSize int
+	backlogGrewAt                         time.Time
 	// These become the fields of the attempt.
 	onlyIfResumable, isTransfer, isRelayed bool
 }

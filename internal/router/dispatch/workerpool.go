@@ -156,7 +156,7 @@ func (p *workerPool) chooseInView(request *slotRequest, view slotView, isEligibl
 func (p *workerPool) newPlacement(candidateIndex int) placement {
 	chosen := p.candidates[candidateIndex]
 	load := chosen.getPromptLoad()
-	return placement{upstream: chosen.upstream, cachedSize: p.candidateLoads[candidateIndex].CachedSize, backlogCount: load.BacklogCount, backlogGrewAt: load.backlogGrewAt}
+	return placement{upstream: chosen.upstream, cachedSize: p.candidateLoads[candidateIndex].CachedSize, backlogCount: load.BacklogCount, backlogSize: load.BacklogSize, backlogGrewAt: load.backlogGrewAt}
 }
 
 // chooseMeasuredCandidate returns the index of a candidate that has one prompt in prefill, or defaultIndex if few have any.

@@ -86,8 +86,9 @@ type Meter struct {
 
 // Backlog is the streamed prompts without a first token that an engine has when another starts.
 type Backlog struct {
-	PromptCount int
-	NewestAge   time.Duration
+	// ByteCount is the uncached part of those prompts.
+	PromptCount, ByteCount int
+	NewestAge              time.Duration
 }
 
 // Sample is the first token of a new stream.
@@ -123,11 +124,14 @@ func (m *Meter) RecordFirstToken(now time.Time, sample Sample) {
 }
 
 // recordDelayLocked compares the delay of sample with the least that it would have on an engine that prefills one prompt at a time.
+// Both depend on the sizes of the prompts: those vary by more than the delay, and a router chooses the engines whose backlog is small.
 func (m *Meter) recordDelayLocked(sample Sample) {
-	promptSeconds := m.getPromptSecondsLocked()
+	secondsPerByte := m.getPromptSecondsLocked() / max(m.promptSize.getValue(), 1)
+	promptSeconds := secondsPerByte * float64(sample.Backlog.ByteCount) / float64(sample.Backlog.PromptCount)
 	serialSeconds := max(promptSeconds-sample.Backlog.NewestAge.Seconds(), float64(sample.Backlog.PromptCount-1)*promptSeconds-m.getFixedSecondsLocked())
-	if serialSeconds > 0 {
-		m.delayShare.addSample(sample.Latency.Seconds()-m.latency.getValue(), serialSeconds)
+	// A worker reports a short prompt with its next tokens, so the backlog is half a token interval old.
+	if serialSeconds -= m.tokenInterval.getValue() / 2; serialSeconds > 0 {
+		m.delayShare.addSample(sample.Latency.Seconds()-m.getFixedSecondsLocked()-secondsPerByte*float64(sample.ByteCount), serialSeconds)
 	}
 }
 
@@ -149,6 +153,9 @@ func (m *Meter) getFixedSecondsLocked() float64 {
 func (m *Meter) RecordDecoding(intervalCount int, duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.tokenInterval.denominator == 0 {
+		m.delayShare = ratio{} // Its samples took the whole latency of a first token for prefill.
+	}
 	m.tokenInterval.addSample(duration.Seconds(), float64(intervalCount))
 }
 

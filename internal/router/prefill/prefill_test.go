@@ -53,11 +53,36 @@ func TestPromptsDelayOthersOnlyAsFarAsTheyWereSeenTo(t *testing.T) {
 		now := recordTraffic(&meter, time.Minute, 0)
 		require.Equal(t, meter.GetEstimate().MeanDuration, meter.GetEstimate().MeanDelay)
 		for range minMeasuredPromptCount {
-			meter.RecordFirstToken(now, Sample{ByteCount: 2000, Latency: tokenInterval + 200*time.Millisecond + measuredDelay*15/4, Backlog: Backlog{PromptCount: 5}})
+			meter.RecordFirstToken(now, Sample{ByteCount: 2000, Latency: tokenInterval + 200*time.Millisecond + measuredDelay*29/8, Backlog: Backlog{PromptCount: 5, ByteCount: 10_000}})
 		}
 		require.InDelta(t, expected, meter.GetEstimate().MeanDelay, float64(2*time.Millisecond))
 		require.InDelta(t, expected, meter.GetEstimate().GetDelay(2000), float64(2*time.Millisecond))
 	}
+}
+
+func TestSerialEngineIsRecognizedBehindShortPrompts(t *testing.T) {
+	const durationPerByte = 100 * time.Microsecond
+	var meter Meter
+	now := recordTraffic(&meter, time.Minute, 0)
+	for index := range 100 {
+		// Routers choose the engines with a short backlog, and learn of it 25 ms late.
+		backlog, byteCount := Backlog{PromptCount: 1, ByteCount: 600, NewestAge: 10 * time.Millisecond}, 1000+index%3*800
+		delay := time.Duration(backlog.ByteCount)*durationPerByte - backlog.NewestAge - tokenInterval/2
+		meter.RecordFirstToken(now, Sample{ByteCount: byteCount, Latency: tokenInterval + delay + time.Duration(byteCount)*durationPerByte, Backlog: backlog})
+	}
+	require.True(t, meter.GetEstimate().HasMeasuredDelay)
+	require.InDelta(t, 1, meter.GetEstimate().DelayShare, 0.01)
+}
+
+func TestSamplesBeforeTheFirstTokenIntervalDoNotHideTheDelay(t *testing.T) {
+	var meter Meter
+	meter.RecordFirstToken(startTime, Sample{ByteCount: 100, Latency: tokenInterval})
+	for range 100 {
+		meter.RecordFirstToken(startTime, Sample{ByteCount: 100, Latency: tokenInterval, Backlog: Backlog{PromptCount: 1, ByteCount: 100}})
+	}
+	require.Zero(t, meter.GetEstimate().DelayShare)
+	recordTraffic(&meter, time.Minute, 0)
+	require.False(t, meter.GetEstimate().HasMeasuredDelay)
 }
 
 func TestPrefillIsMeasuredIfTheFirstTokenTakesLessThanATokenInterval(t *testing.T) {

@@ -67,6 +67,8 @@ type Position struct {
 	StartedAt time.Time
 	// Deadline is zero for a wait that something else bounds.
 	Deadline time.Time
+	// PromptSize is in bytes.
+	PromptSize int
 }
 
 // Entry is one request's state in a Queue. The zero value is not queued.
@@ -158,6 +160,23 @@ func (q *Queue[Item]) findFirstEntry(key Key) *Entry[Item] {
 func (q *Queue[Item]) FindFirst(key Key) (item Item) {
 	if first := q.findFirstEntry(key); first != nil {
 		return first.item
+	}
+	return item
+}
+
+// FindOvertaker returns the first item for key with a short prompt that started up to maxLag after the first of all, or the zero value.
+func (q *Queue[Item]) FindOvertaker(key Key, maxLag time.Duration, isShort func(promptSize int) bool) (item Item) {
+	first := q.findFirstEntry(key)
+	if first == nil {
+		return item
+	}
+	for element := first.element; element != nil; element = element.Next() {
+		switch entry := element.Value.(*Entry[Item]); {
+		case entry.position.StartedAt.Sub(first.position.StartedAt) > maxLag:
+			return item
+		case isShort(entry.position.PromptSize):
+			return entry.item
+		}
 	}
 	return item
 }

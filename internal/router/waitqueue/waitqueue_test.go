@@ -35,6 +35,21 @@ func TestRequestsLeaveInOrderOfTheirStart(t *testing.T) {
 	require.Empty(t, queue.ListKeys())
 }
 
+func TestShortPromptOvertakesOnlyWithinTheLag(t *testing.T) {
+	queue := New[int](testLimits)
+	isShort := func(promptSize int) bool { return promptSize < 100 }
+	require.Zero(t, queue.FindOvertaker(capacityKey, time.Second, isShort))
+	var entries [3]Entry[int]
+	for index, promptSize := range []int{500, 300, 50} {
+		position := newPosition(capacityKey, time.Duration(index)*time.Second)
+		position.PromptSize = promptSize
+		require.True(t, queue.Put(&entries[index], promptSize, position, startTime))
+	}
+	require.Zero(t, queue.FindOvertaker(capacityKey, time.Second, isShort))
+	queue.Remove(&entries[0], startTime)
+	require.Equal(t, 50, queue.FindOvertaker(capacityKey, time.Second, isShort))
+}
+
 func TestResumptionPrecedesOlderNewRequestsOfItsVersionOnly(t *testing.T) {
 	queue := New[int](testLimits)
 	resumptionKey := Key{Reason: Resumption, Digest: capacityKey.Digest}
