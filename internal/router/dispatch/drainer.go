@@ -71,6 +71,8 @@ type versionDrain struct {
 	claimedCount int
 	// precedingLoad is the streams of the current source and the earlier ones, from all routers.
 	precedingLoad int
+	// unstartedCount estimates the current source's streams, from all routers, that need a target.
+	unstartedCount int
 	// maxBacklog applies to the current source, and nextMaxBacklog to the later ones.
 	maxBacklog, nextMaxBacklog time.Duration
 	// minBacklogs is indexed by whether a peer may serve. The scheduler has declined a stream with each lower limit.
@@ -153,6 +155,7 @@ func (p *drainPass) drainSource(source drainSource) {
 	for _, digest := range source.digests {
 		version := p.getVersion(digest)
 		version.precedingLoad += source.streamCount
+		version.unstartedCount = len(candidates) * source.streamCount / max(source.upstream.CountStreams(), 1)
 		if source.streamCount > 0 {
 			version.nextMaxBacklog = min(version.nextMaxBacklog, migrationBacklog)
 		}
@@ -205,7 +208,7 @@ func (p *drainPass) estimateDrainDuration(stream *Stream) time.Duration {
 // advanceMigration fills the stream's reserve, and starts a target as soon as a slot is left for it, on a worker whose backlog the reserve hides.
 func (p *drainPass) advanceMigration(stream *Stream) {
 	version, warmed := p.getVersion(stream.getDigest()), stream.migration.getWarmedTarget()
-	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.spareSlotCount < 0 || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
+	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.lacksLocalSlots(p.precedesQueue) || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
 	hasSlot := warmed != nil || !p.yieldsToQueue(stream) && version.claimSlot(mayUsePeer, stream.getRegion())
 	if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled && !hasSlot {
 		sink.requestMigration()
@@ -267,6 +270,12 @@ func (p *drainPass) getStartLimit(version *versionDrain) int {
 	}
 	siteCount := startRateFactor * float64(version.workerCount) * float64(drainPassInterval) / float64(p.estimate.MeanDelay)
 	return int(min(math.Ceil(siteCount*p.ownShare), maxStartsPerPass))
+}
+
+// lacksLocalSlots reports whether the streams of the current source may leave the site. A peer's backlog is unknown, and a refusal
+// costs a round trip, so the leading drain leaves that to the later ones as far as it can.
+func (v *versionDrain) lacksLocalSlots(isLeadingDrain bool) bool {
+	return v.spareSlotCount < 0 && (!isLeadingDrain || v.localSlotCount < v.unstartedCount)
 }
 
 func (v *versionDrain) claimSlot(mayUsePeer bool, region core.RegionName) (isClaimed bool) {
