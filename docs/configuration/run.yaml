@@ -11,7 +11,7 @@ rollouts:
      new_bytes: 2GB, minimum_cut: 143Mbit, load_time: 0s, push_time: 12s, replicated_at: 2027-01-08T10:02:05Z,
      expect: {excluded_sites: [west], max_floor_ratio: 1.25}}
   - {version: v1, epoch: 3, outcome: active, rollback: true, start: 2027-01-08T10:03:00Z, loaded_slots: 90000, waves: 5}
-  - {version: v3, epoch: 4, outcome: rolled_back, start: 2027-01-08T10:06:00Z,
+  - {version: v3, epoch: 4, outcome: rolled_back, start: 2027-01-08T10:06:00Z, promoted_at: 2027-01-08T10:06:50Z,
      committed_at: 2027-01-08T10:07:00Z, rolled_back_at: 2027-01-08T10:07:09Z, expect: {outcome: rolled_back}}
 windows:
   - {name: rollout, from: 2027-01-08T10:00:00Z, to: 2027-01-08T10:02:10Z, max_unserved_fraction: 0.001}

@@ -30,7 +30,7 @@ topology:
   slots: 256
   # Replaces site_count. Only name is required.
   # sites:
-  #   - {name: oslo, workers: 2, routers: 1, slots: 128, bandwidth: 80Mbit, machine_bandwidth: 50Mbit}
+  #   - {name: oslo, region: eu, workers: 2, routers: 1, slots: 128, bandwidth: 80Mbit, machine_bandwidth: 50Mbit}
   #   - {name: lima, worker_slots: [256, 128, 64]}
   # Control nodes, assigned to the sites in order. control_sites replaces it.
   controls: 5
@@ -174,6 +174,8 @@ timeline:
       deadline: 60s
       # max_floor_ratio: 1.25
       # cutover_deadline: 10s
+      # The limit on its part after the command `rollout promote`.
+      # promotion_deadline: 12s
       # A version that the run rolled out earlier, and the limit on the ratio of the two times.
       # baseline: v1
       # max_baseline_ratio: 1.25

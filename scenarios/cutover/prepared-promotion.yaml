@@ -4,7 +4,7 @@ format_version: 1
 extends: ../new-engine-release.yaml
 model: {size: 2MB, chunk_size: 1MB, load_delay: 30s}
 timeline:
-  - {name: release, rollout: {stage_only: true}, expect: {deadline: 300s}}
+  - {name: release, rollout: {stage_only: true}, expect: {deadline: 300s, promotion_deadline: 12s}}
   - {name: promote, at: release.promotable + 20s, command: [rollout, promote, --detach]}
   - {name: undo, at: release.end + 40s}
 windows:

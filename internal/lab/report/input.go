@@ -52,6 +52,8 @@ type Rollout struct {
 	Outcome Outcome `yaml:"outcome"`
 	// Reason is the control group's explanation of a stall, an abort or a rollback.
 	Reason string `yaml:"reason"`
+	// PromotedAt is when the latest `rollout promote` was started, or zero.
+	PromotedAt time.Time `yaml:"promoted_at"`
 	// CommittedAt is when the first wave was committed. It defaults to the epoch's first byte.
 	CommittedAt time.Time `yaml:"committed_at"`
 	// RolledBackAt is when the rollback of an aborted rollout became active.

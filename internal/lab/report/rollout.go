@@ -47,6 +47,8 @@ type RolloutExpectation struct {
 	MaxFloorRatio float64       `yaml:"max_floor_ratio"`
 	// CutoverDeadline limits RolloutResult.CutoverTime; 0 is no limit.
 	CutoverDeadline time.Duration `yaml:"cutover_deadline"`
+	// PromotionDeadline limits RolloutResult.PromotionTime.
+	PromotionDeadline *time.Duration `yaml:"promotion_deadline"`
 	// MaxBaselineRatio limits the ratio of the rollout time to that of the latest earlier rollout of Baseline.
 	Baseline         core.VersionName `yaml:"baseline"`
 	MaxBaselineRatio float64          `yaml:"max_baseline_ratio"`
@@ -115,6 +117,8 @@ type RolloutResult struct {
 	ReplicationTime Seconds `json:"all_workers_seconds,omitempty"`
 	// CutoverTime is the part of Time after ReplicationTime.
 	CutoverTime Seconds `json:"cutover_seconds,omitempty"`
+	// PromotionTime is the part of Time after Rollout.PromotedAt, or Time without a promotion.
+	PromotionTime Seconds `json:"-"`
 	// SiteTimes holds each site's first token from its own workers.
 	SiteTimes map[core.SiteName]Seconds `json:"site_seconds,omitempty"`
 	// MissingSites lists the required sites that returned no such token.
@@ -160,6 +164,7 @@ func measureRollout(rollout Rollout, allSites []core.SiteName, evidence *checker
 		result.Time = 0
 	}
 	result.CutoverTime = max(result.Time-result.ReplicationTime, 0)
+	result.PromotionTime = result.Time - toSeconds(cmp.Or(rollout.PromotedAt, rollout.Start).Sub(rollout.Start))
 	if result.Floor > 0 {
 		result.FloorRatio = float64(result.Time / result.Floor)
 	}
@@ -227,6 +232,7 @@ func (e RolloutExpectation) evaluate(result RolloutResult, earlier []RolloutResu
 	if e.CutoverDeadline > 0 {
 		checks.addMaxDuration("cutover_deadline", &e.CutoverDeadline, result.CutoverTime)
 	}
+	checks.addMaxDuration("promotion_deadline", e.PromotionDeadline, result.PromotionTime)
 	if e.MaxWireRatio > 0 {
 		wireRatio := float64(result.WireBytes) / float64(max(result.NewBytes, 1))
 		checks.add("max_wire_ratio", e.MaxWireRatio, wireRatio, wireRatio > 0 && wireRatio <= e.MaxWireRatio)

@@ -107,6 +107,9 @@ func (r *run) runCommand(ctx context.Context, step scenario.Step) error {
 	}
 	commandLine := "gulmora " + strings.Join(step.Command, " ")
 	r.markEvent(step, commandLine)
+	if strings.HasPrefix(commandLine, "gulmora rollout promote") {
+		r.recordPromotion()
+	}
 	command := r.cluster.NewCommand(ctx, step.Command...)
 	command.Dir = r.options.OutputDirectory
 	if output, err := command.CombinedOutput(); err != nil {

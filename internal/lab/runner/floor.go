@@ -25,7 +25,7 @@ func (r *run) listRollouts() []report.Rollout {
 	for _, tracker := range r.trackers {
 		rollout := tracker.result
 		rollout.NetworkPhases = ListNetworkPhases(r.scenario.Topology, r.faults, rollout.Start)
-		rollout.Expect = r.resolveExpectation(tracker.step)
+		rollout.Expect, rollout.PromotedAt = r.resolveExpectation(tracker.step), tracker.promotedAt
 		if version, isPublished := r.cluster.Operator.GetVersion(rollout.Version); isPublished && !slices.Contains(earlier, version.Manifest) {
 			rollout.NewBytes = units.Bytes(version.Manifest.CountNewBytes(earlier...))
 			rollout.WireBytes, rollout.PushTime = tracker.wireBytes.computeMedian(), version.PushTime

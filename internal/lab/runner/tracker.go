@@ -36,6 +36,8 @@ type rolloutTracker struct {
 	done          chan struct{}
 	latestRollout atomic.Pointer[controlv1.Rollout]
 	proposedAt    atomic.Pointer[time.Time]
+	// promotedAt is guarded by run.mutex.
+	promotedAt time.Time
 
 	// pollStatus owns the remaining fields until done is closed.
 	result report.Rollout
@@ -60,6 +62,15 @@ func newRolloutTracker(r *run, step scenario.Step) *rolloutTracker {
 		result:      report.Rollout{Version: step.GetRollout().Version, IsRollback: step.Rollback != nil, Start: now, Outcome: "not started"},
 		polledAt:    now,
 		hasVerified: make(map[core.NodeName]bool),
+	}
+}
+
+// recordPromotion notes that the command `rollout promote` begins for the latest rollout.
+func (r *run) recordPromotion() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.trackers) > 0 {
+		r.trackers[len(r.trackers)-1].promotedAt = time.Now()
 	}
 }
 
