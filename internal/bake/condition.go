@@ -3,6 +3,7 @@ package bake
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
@@ -19,6 +20,8 @@ type Condition struct {
 	Slowdown float64
 	// HasSlowTokens means that Slowdown also holds for each token. Unstreamed responses may be slower only because clients ask for longer ones.
 	HasSlowTokens bool
+	// FirstTokenDuration is the median time to a stream's first token, to which Slowdown need not apply. It is 0 without a Slowdown.
+	FirstTokenDuration time.Duration
 }
 
 // responseTokenSignals are no tests of a bake. Longer prompts or longer answers can each raise one of them, but only a slower version raises both.
@@ -92,11 +95,13 @@ func AssessCondition(routers []RouterSamples, epoch, previousEpoch core.Epoch) C
 				isAnonymous := comparison.GetAnonymous()
 				condition.assessResponseTokens(selectGroup(routers, epoch, isAnonymous), selectGroup(routers, findBaselineEpoch(routers, previousEpoch), isAnonymous))
 			}
+		case controlv1.BakeSignal_BAKE_SIGNAL_FIRST_TOKEN:
+			condition.FirstTokenDuration = max(condition.FirstTokenDuration, time.Duration(comparison.GetMedianMilliseconds())*time.Millisecond)
 		default:
 		}
 	}
-	if isAnyKindFast {
-		condition.Slowdown, condition.HasSlowTokens = 0, false
+	if isAnyKindFast || condition.Slowdown == 0 {
+		condition.Slowdown, condition.HasSlowTokens, condition.FirstTokenDuration = 0, false, 0
 	}
 	return condition
 }

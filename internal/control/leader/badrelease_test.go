@@ -3,13 +3,11 @@ package leader_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 )
@@ -111,8 +109,6 @@ func TestHungReleaseDoesNotBlockItsReplacement(t *testing.T) {
 
 func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	// This fleet takes waves, because they need no estimate of the faster version.
-	const lateShape = "3x2/1m0s/ids/15%"
 	runOnFleetShapes(t, []float64{0.12, 0.15, 0.3, 0.7}, func(t *testing.T, options loadOptions) {
 		options.slowVersion = "v2"
 		f := newLoadedFleet(t, options)
@@ -125,16 +121,29 @@ func TestSlowReleaseDoesNotBlockItsRollback(t *testing.T) {
 		if options.utilization < 0.2 {
 			require.Zero(t, f.refusalCount, "the slow version had slots for every request")
 		}
-		requireActive := func(t require.TestingT) { require.Equal(t, "active", f.getRolloutState()) }
-		if _, shape, _ := strings.Cut(t.Name(), "/"); shape == lateShape {
-			expectedfailure.Run(t, "B47", requireActive)
-			f.execute("promote_rollout {accept_shedding: true}")
-			f.waitTimeout = 2 * (options.loadTime + time.Minute)
-			f.runUntilState("active")
-		}
-		requireActive(t)
+		require.Equal(t, "active", f.getRolloutState())
 		f.requireRecovery("v1", 2*options.loadTime+2*time.Minute)
 	})
+}
+
+func TestRollbackOfSlowTokensAllowsForTheFirstToken(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, loadTime := range []time.Duration{time.Minute, restartTime} {
+		t.Run(loadTime.String(), func(t *testing.T) {
+			t.Parallel()
+			// Streams last 8 s instead of 4 s, although each token takes 5 times as long.
+			f := newLoadedFleet(t, loadOptions{
+				workerCounts: []int{6, 6, 6}, slotCount: 32, utilization: 0.09, loadTime: loadTime, meanDuration: time.Second, durationSigma: 0.3,
+				firstTokenDelay: 3 * time.Second, samplesAttempts: true, slowVersion: "v2", seed: *firstModelSeed,
+			})
+			f.forceVersion("v2")
+			f.runFor(90 * time.Second)
+			f.refusalCount = 0
+			t.Log(f.runRollout(undo))
+			f.runFor(2 * loadTime)
+			require.Zero(t, f.refusalCount)
+		})
+	}
 }
 
 func TestLongerAnswersDoNotPermitShedding(t *testing.T) {

@@ -52,6 +52,6 @@ func (r outgoingReview) applyToPolicy(policy *planner.Policy) {
 	policy.IsOutgoingHung = r.IsHung
 	policy.AcceptsShedding = policy.AcceptsShedding || r.IsHung || isOverloaded && policy.IsRollback
 	if policy.IsRollback {
-		policy.Slowdown, policy.HasSlowTokens = r.Slowdown, r.HasSlowTokens
+		policy.Slowdown, policy.HasSlowTokens, policy.FirstTokenDuration = r.Slowdown, r.HasSlowTokens, r.FirstTokenDuration
 	}
 }

@@ -31,7 +31,7 @@ func (p *planner) hasOnlyOneWorker() bool {
 }
 
 // chooseForcedStep refuses requests only with Policy.AcceptsShedding, or if Outgoing would refuse them too.
-func (p *planner) chooseForcedStep(stallReason StallReason) (_ forcedStep, isForced bool) {
+func (p *planner) chooseForcedStep(stallReason StallReason, roundCount int) (_ forcedStep, isForced bool) {
 	if p.remaining.IsEmpty() || stallReason == StallFailure {
 		return forcedStep{}, false
 	}
@@ -43,8 +43,8 @@ func (p *planner) chooseForcedStep(stallReason StallReason) (_ forcedStep, isFor
 		canarySlots := p.margin.getSlots(p.SumDemand(p.selectCanary(math.Inf(1))).GetStreamCount())
 		return forcedStep{slots: min(canarySlots, halfSlots), keptSlots: 1}, (isShedding || isStalled && p.totalStreams < 1) && !p.hasOnlyOneWorker()
 	}
-	// Waves need no estimate of Incoming's speed, so they are safer where they fit.
-	if step, fits := p.planStepFromSlowVersion(); fits && !mustShed && isStalled {
+	// The forecast counts the slow version's streams as the demand on both versions, so its waves take needless rounds.
+	if step, fits := p.planStepFromSlowVersion(); fits && !mustShed && (isStalled || roundCount > 1 && p.isFirstWave()) {
 		return step, true
 	}
 	switch {
@@ -75,7 +75,8 @@ func (p *planner) planStepFromSlowVersion() (_ forcedStep, fits bool) {
 		return forcedStep{}, false
 	}
 	remainingDemand := p.SumDemand(p.remaining).GetStreamCount()
-	demand := p.getMovedDemand(p.remaining) + remainingDemand/p.Slowdown
+	firstTokenShare := min(p.FirstTokenDuration.Seconds()/p.meanDuration, 1)
+	demand := p.getMovedDemand(p.remaining) + remainingDemand*(firstTokenShare+(1-firstTokenShare)/p.Slowdown)
 	step := forcedStep{slots: max(demand*(1+p.SlackShare), demand+deviationCount*math.Sqrt(demand), 1), keptSlots: 1, needsAllSlots: true}
 	missingSlots, workerSlots := step.slots-p.sumSlots(matchPlanned(Incoming)), p.getLargestWorkerSlots(matchAll)
 	if missingSlots <= 0 {

@@ -45,6 +45,8 @@ type Policy struct {
 	Slowdown float64
 	// HasSlowTokens means that longer answers do not explain Slowdown.
 	HasSlowTokens bool
+	// FirstTokenDuration is the part of a stream on Outgoing that may be no shorter on Incoming.
+	FirstTokenDuration time.Duration
 	// IsCapacityGrowing means that a worker has recently become ready for Incoming.
 	IsCapacityGrowing bool
 	// IsBackingOff means that plans with the fallback margin have repeatedly stalled after their first reloads, so that none may start.
@@ -157,7 +159,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 
 func (p *planner) chooseStep() (step nextStep, stallReason StallReason) {
 	step.forecast, stallReason = p.chooseMargin()
-	if step.forced, step.isForced = p.chooseForcedStep(stallReason); step.isForced {
+	if step.forced, step.isForced = p.chooseForcedStep(stallReason, step.forecast.roundCount); step.isForced {
 		step.forecast.roundCount, step.forecast.seconds, stallReason = 1, p.reloadTime, StallNone
 	}
 	return step, stallReason
