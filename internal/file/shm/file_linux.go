@@ -108,7 +108,7 @@ func (f *mappedFile) Allocate(offset int64) error {
 	if err := unix.Statfs(parentPath, &status); err != nil {
 		return fmt.Errorf("statfs %s: %w", parentPath, err)
 	}
-	if err := cmp.Or(checkFreeSpace(status, int64(len(data)), f.groupBytes), checkFreeMemory(os.DirFS("/"), int64(len(data)), f.groupBytes)); err != nil {
+	if err := cmp.Or(checkFreeSpace(status, int64(len(data)), f.groupBytes), CheckFreeMemory(int64(len(data)), f.groupBytes)); err != nil {
 		return err
 	}
 	allocateHugePages(data[:len(data)-len(data)%hugePageBytes])

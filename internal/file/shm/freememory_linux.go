@@ -3,6 +3,7 @@ package shm
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strconv"
@@ -18,9 +19,13 @@ type memoryPool struct {
 	totalBytes, availableBytes int64
 }
 
-// checkFreeMemory fails unless every pool has neededBytes beyond a reserve. The kernel cannot reclaim shared
-// memory, and would kill an engine instead. The reserve holds an engine's own copy of the groupBytes
-// of weights, and is between a twentieth and a quarter of the pool. root is the root file system.
+// CheckFreeMemory fails unless the machine and every cgroup have neededBytes beyond a reserve. The kernel cannot reclaim shared
+// or locked memory, and would kill an engine instead. The reserve holds an engine's own copy of the groupBytes
+// of weights, and is between a twentieth and a quarter of the pool.
+func CheckFreeMemory(neededBytes, groupBytes int64) error {
+	return checkFreeMemory(os.DirFS("/"), neededBytes, groupBytes)
+}
+
 func checkFreeMemory(root fs.FS, neededBytes, groupBytes int64) error {
 	for _, pool := range listMemoryPools(root) {
 		if reserveBytes := min(max(groupBytes, pool.totalBytes/20), pool.totalBytes/4); pool.availableBytes-neededBytes < reserveBytes {
