@@ -129,6 +129,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	calls.Go(func() {
 		k.client.WatchControls(ctx, func(update *controlv1.WatchResponse) { wakeup.SendUnlessDone(ctx, updates, update) })
 	})
+	var witnessCalls openCalls
 	ticks := time.Tick(clockPollInterval)
 	for {
 		if k.holder.IsRenewalDue(k.node.Clock.Now()) {
@@ -136,7 +137,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 			calls.Go(func() { wakeup.SendUnlessDone(ctx, results, k.sendRenewal(ctx, request, registry)) })
 		}
 		for _, call := range k.listWitnessCalls() {
-			calls.Go(func() { k.sendWitnessCall(ctx, call) })
+			if end, shouldSend := witnessCalls.beginCall(call); shouldSend {
+				calls.Go(func() { defer end(); k.sendWitnessCall(ctx, call) })
+			}
 		}
 		for _, call := range k.holder.ListVoterCalls(k.node.Clock.Now()) {
 			calls.Go(func() { k.sendVoterCall(ctx, call) })
