@@ -25,6 +25,7 @@ The pages that they cite are those of that time.
 - [lease-fencing](lease-fencing.md): Changing the epoch at one instant without synchronized clocks.
 - [control-recovery](control-recovery.md): Raft members that return with an erased or restored disk.
 - [epoch-recovery](epoch-recovery.md): Keeping the epoch order after an override or a restore.
+- [whole-registry-recovery](whole-registry-recovery.md): Adopting a router's registry whole, and replaying later commands on it.
 - [history-continuity](history-continuity.md): Refusing a control group that has lost its history, and recovering in any phase of a rollout.
 - [control-disk](control-disk.md): Keeping leases while control disks are slow.
 - [control-starvation](control-starvation.md): Paused leaders, slow router disks, and a failover during an urgent rollout.

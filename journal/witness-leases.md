@@ -220,6 +220,27 @@ that has no cohort left. The returning leader still had them assigned to it, too
 Clearing the set in a recovery opened another gap, which reasoning found. A recovered state has no barrier, so a witness that restarted after the recovery would have voted for
 the lost log's states. Its barrier is now at least the lineage's recovery index.
 
+## Several witnesses in a site
+
+With one witness in each of three sites, two routers that stopped together stalled every rollback (B611). The leader cannot tell them from two that extend each other behind a partition.
+
+| Option | Result |
+| --- | --- |
+| Another router answers for its site | Unsafe: `ONE_NODE_SEALS_FOR_ITS_SITE` |
+| A witness votes only under a site lease, so that its workers can block it | Not built. A block must outlast the workers' restarts, and in an outage no log can replace a dead voter. |
+| Every router is a witness, with one vote | A site with three routers outvotes two sites with one. |
+| Each site has a weight of 9, which up to three routers share: 9; 5 and 4; or 3 each | Chosen. Only the arithmetic of a quorum changes (`witness_sets.pml -DSHARED_SITE`, `POLL_IGNORES_WEIGHTS`). |
+
+The leader names enough routers of each site for nine witnesses, so a fleet of nine or more sites is unchanged. With three sites:
+
+| Routers in a site | Tolerated together, before | Now |
+| --- | --- | --- |
+| 2 | One witness | Any two routers; or a site, and one of the other sites' two lighter routers |
+| 3 | One witness | Any four routers; or a site and any one router |
+
+No quorum system is better in every case. A site and both lighter routers, or a site and two of six other routers, could leave the two old witnesses running, and are now no majority. The first router of each of three sites of two still is one.
+On real processes, an urgent rollback one second after two routers died took 1.6 s (`named/two-routers-lost`). Before, it stalled.
+
 ## Options that failed
 
 A, B and C are witnesses. Spin rejects each variant. The table tells one counterexample in words, and Spin may print another;

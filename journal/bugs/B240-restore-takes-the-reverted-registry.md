@@ -22,6 +22,8 @@ The node that accepts a restore stores the lineage of the log that it gives up. 
 
 Ordering by epoch was rejected, because the lost history need not have a wave. B287 covers reverted disks that are erased before the restore.
 
+That rank no longer exists: the [adoption of a whole registry](../whole-registry-recovery.md) compares the routers' lineages alone.
+
 ## Verification
 
 The first test fails without the fix, for a backup from before the copy, before the change and after it. The second guards the lower rank. The bug was not shown on real processes.

@@ -104,3 +104,12 @@ matrix:
         - {name: availability, excluded_sites: [site3]}
         - {name: stall, to: promotion.start, max_failed: 0}
         - {name: recovered, from: recovery.end, max_failed: 0}
+
+    # Each site keeps a router, so the witnesses must keep their majority.
+    - name: two-routers-lost
+      topology: {site_count: 3}
+      timeline:
+        # Routers name their voters one TTL after the workers' start, and can be blocked one TTL later.
+        - {name: fault, at: upgrade.end + 22s, until: rollback.end + 2s, targets: [site1-router1, site2-router1], fault: {kind: silent_crash}}
+        - {name: rollback, at: fault.start + 1s, rollback: {urgent: true}, expect: {deadline: 7s}}
+      windows: [{name: availability, excluded_sites: [site1, site2]}]
