@@ -28,6 +28,7 @@ var (
 	controlStateLost         = Code{"control_state_lost", critical, "Run `gulmora quorum restore FILE` with the latest backup, or `gulmora quorum override` without one. To discard their history instead, stop those nodes and delete their epoch.json."}
 	noVersion                = Code{"no_version", critical, "Run `gulmora model push`, then `gulmora rollout start`."}
 	siteLost                 = Code{"site_lost", critical, "Check that the load balancer has withdrawn the site, then its routers and its network."}
+	regionUnserved           = Code{"region_unserved", critical, "Give a site that region, on all of its routers, or revoke those keys. `gulmora status` shows each site's region."}
 	witnessQuorumLost        = Code{"witness_quorum_lost", critical, "Start those routers or repair their network. For a router that is stopped and will not return, run `gulmora node remove --stopped`. For such a site, run `gulmora site drain`, then `gulmora site remove`."}
 	clientCertificateExpired = Code{"client_certificate_expired", critical, certificateAdvice}
 	errorRateHigh            = Code{"error_rate_high", critical, "This clears 10 s after its cause, which may be listed too. If errors other than no_lease began with a rollout, run `gulmora rollout undo`."}
@@ -69,7 +70,7 @@ const latencyAdvice = "If this began with a rollout, run `gulmora rollout undo`.
 // the critical ones first, and causes before their symptoms.
 func ListFleetCodes() []Code {
 	return []Code{
-		recovering, controlStateLost, noVersion, siteLost, witnessQuorumLost, clientCertificateExpired, streamsStalled, errorRateHigh,
+		recovering, controlStateLost, noVersion, siteLost, regionUnserved, witnessQuorumLost, clientCertificateExpired, streamsStalled, errorRateHigh,
 		healthUnknown, controlNodeDown, controlNotRedundant, foreignRecord, originDown, routerDown, routerDiskFailed, identityShared, workerDown, workerFailed, workerDiskFailed, engineStalled, engineChanged, workerSlow, capacityLow, utilizationHigh,
 		rejectionRateHigh, firstTokenSlow, interTokenSlow, rolloutStalled, swapMismatched, transferPacketLoss, leaseTTLLimited, clientCertificateExpiring, usageDiskFilling, usageRecordsLost,
 	}

@@ -56,12 +56,23 @@ func DiagnoseFleet(status *controlv1.Status, limits Limits) *controlv1.Health {
 	d.checkOrigins()
 	d.checkRollout()
 	d.checkSites()
+	d.checkRegions()
 	d.checkWorkers()
 	d.checkIdentities()
 	d.checkCapacity()
 	d.checkTraffic()
 	slices.SortFunc(d.problems, func(a, b *controlv1.Problem) int { return cmp.Compare(findCodeIndex(a), findCodeIndex(b)) })
 	return &controlv1.Health{Problems: d.problems}
+}
+
+// checkRegions leaves a region whose sites are all lost or drained to the problems of those sites.
+func (d *diagnosis) checkRegions() {
+	unserved := slices.DeleteFunc(slices.Clone(d.status.GetKeyRegions()), func(region string) bool {
+		return slices.ContainsFunc(d.status.GetSites(), func(site *controlv1.SiteStatus) bool { return site.GetRegion() == region })
+	})
+	if len(unserved) > 0 {
+		d.addProblem(regionUnserved, "No site has the region of some API keys, so every router refuses them: %s.", joinFirst(unserved))
+	}
 }
 
 func (d *diagnosis) addProblem(code Code, format string, arguments ...any) *controlv1.Problem {

@@ -70,6 +70,7 @@ func TestDiagnoseFleet(t *testing.T) {
 		{formatTraffic(`first_token {sample_count: 5 p95_seconds: 9} lost_usage_record_count: 1`), `first_token_slow: .*a \(9s\)\.\nusage_records_lost: .*`},
 		{formatTraffic(`client_certificate_remaining {seconds: 260000}`), `client_certificate_expiring: .*a \(3 days left\)\.`},
 		{formatTraffic(`client_certificate_remaining {seconds: -130}`), `client_certificate_expired: .*a \(2 minutes ago\)\.`},
+		{`sites {name: "a" region: "eu"} key_regions: ["eu", "us"]`, `region_unserved: .*: us\.`},
 		{formatTraffic(`usage_disk_filling: true`), `usage_disk_filling: .*`},
 		{formatTraffic(`delayed_usage_record_count: 1`), `usage_records_lost: .*`},
 		{`rollout {state: ROLLOUT_STATE_STALLED reason: "full disk" staging {limited_by: "packet loss"}}`, `rollout_stalled: .*full disk\ntransfer_packet_loss: .*by packet loss\.`},

@@ -12,7 +12,7 @@ timeline:
 matrix:
   - - name: even
     - name: uneven
-      traffic: {rate: 31, site_rates: {paris: 9.7, berlin: 9.7, tokyo: 9.7}}
+      traffic: {rate: 1.9, site_rates: {paris: 9.7, berlin: 9.7, tokyo: 9.7}}
   - - name: one-step
     - name: waves
       model: {swap_delay: null, load_delay: 30s}

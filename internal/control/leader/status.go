@@ -46,6 +46,7 @@ func (c *Coordinator) GetStatus(request *controlv1.GetStatusRequest) (*controlv1
 		VersionShares:   l.listVersionShares(),
 		Swaps:           l.describeSwaps(now),
 		HasCutoverQueue: l.demand.cutoverQueue.isRecent(now),
+		KeyRegions:      c.state.ListKeyRegions(),
 		ClusterVersion:  c.state.GetClusterVersion(),
 		LeaseTtlWarning: l.describeTTLLimit(),
 		Recovery:        l.describeRecovery(now),

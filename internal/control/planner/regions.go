@@ -68,16 +68,16 @@ func (r *regionPlanner) chooseRegionalStep() {
 		r.stallReason = StallNone
 	case r.hasOnlyOneWorker():
 		r.step, r.stallReason = nextStep{}, StallNone
-		if !r.remaining.IsEmpty() && !r.canMoveAtOnce() {
+		if !r.remaining.IsEmpty() && !r.canQueue(r.totalStreams) {
 			r.stallReason = StallLoad
 		}
 	}
 }
 
-// canMoveAtOnce reports whether the region's requests can wait while its workers drain and reload after the last wave.
-func (r *regionPlanner) canMoveAtOnce() bool {
+// canQueue reports whether the region's requests can wait while its workers drain and reload, after a wave that gives Incoming movedDemand.
+func (r *regionPlanner) canQueue(movedDemand float64) bool {
 	delayLimit := r.getQueueLimit().Seconds()
-	return r.mayForceStep() || r.newProjection(r.newFallbackMargin(), true).withDemand(r.totalStreams).predictDelay(delayLimit) <= delayLimit
+	return r.mayForceStep() || r.newProjection(r.newFallbackMargin(), true).withDemand(movedDemand).predictDelay(delayLimit) <= delayLimit
 }
 
 // findStalledRegion returns a region for which no sequence of waves fits, or nil.
@@ -106,7 +106,7 @@ func (r *regionPlanner) storeAssignments(fleet *planner) {
 // regionBudget is what one region can give to a pool. Its methods accept nil, which limits nothing.
 type regionBudget struct {
 	spareReadySlots, sparePlannedSlots float64
-	// missingSlots is what Incoming lacks for all of the region's demand.
+	// missingSlots is what Incoming lacks for all of the region's demand, and its queue.
 	missingSlots float64
 }
 
@@ -123,7 +123,7 @@ func (p *planner) listRegionBudgets(role Role, keptShare float64) []*regionBudge
 		}
 		budget := &regionBudget{
 			spareReadySlots: region.sumSlots(matchReady(role)) - keptSlots, sparePlannedSlots: region.sumSlots(matchPlanned(role)) - keptSlots,
-			missingSlots: region.margin.getSlots(region.totalStreams) - region.sumSlots(matchPlanned(Incoming)),
+			missingSlots: region.margin.getSlots(region.totalStreams) + region.QueuedCount - region.sumSlots(matchPlanned(Incoming)),
 		}
 		for index := range region.Workers {
 			budgets[region.Workers[index].SiteIndex] = budget
@@ -150,6 +150,10 @@ func (b *regionBudget) removeWorker(worker *Worker, wasReady, wasPlanned bool) {
 	if worker.Assignment == Incoming {
 		b.missingSlots -= worker.Slots
 	}
+}
+
+func (b *regionBudget) canSpareIncoming(worker *Worker) bool {
+	return b == nil || b.missingSlots+worker.Slots <= 0
 }
 
 func (b *regionBudget) lacksIncoming() bool { return b != nil && b.missingSlots > 0 }
@@ -213,9 +217,12 @@ func (a allocator) advanceRegions(step nextStep) {
 	}
 }
 
-// unblockRegions follows a wave that the regions have cut to nothing. If no worker is loading, the fleet's margin is what keeps them from growing, so they may use it.
-func (a allocator) unblockRegions() {
-	if a.sumSlots((*Worker).IsLoading) > 0 {
+// applyRegionLimits cuts the wave of plan to what every region can take. If that is nothing, and no worker is loading, waiting cannot help.
+// The regions then use the fleet's margin, or else the routers' queue, or else the rollout stalls.
+func (a allocator) applyRegionLimits(plan *Plan) {
+	wave := plan.Wave
+	limited, region := a.limitWave(wave, false)
+	if plan.Wave = limited; region == nil || !limited.IsEmpty() || a.isReloading() {
 		return
 	}
 	budgets, keptSlots := a.listRegionBudgets(Outgoing, 1), a.getSufficientSlots(a.SumDemand(a.remaining).GetStreamCount())
@@ -224,6 +231,19 @@ func (a allocator) unblockRegions() {
 	for worker := range pool.releaseWorkers {
 		a.assignIncoming(worker)
 	}
+	if a.isReloading() || slices.ContainsFunc(a.regions, func(region *regionPlanner) bool { return !region.isQueueShort() }) {
+		return
+	}
+	if plan.Wave, region = a.limitWave(wave, true); plan.Wave.IsEmpty() && plan.StallReason == StallNone {
+		plan.StallReason, plan.StalledRegion = StallLoad, region.name
+	}
+}
+
+// isReloading reports whether any worker has yet to load the version that it is assigned.
+func (p *planner) isReloading() bool {
+	return p.sumSlots(func(worker *Worker) bool {
+		return worker.IsLoading() || worker.isPlanned(Outgoing) && !worker.isReady(Outgoing)
+	}) > 0
 }
 
 // canSpareForRegion reports whether the fleet's other requests have enough slots without worker, or can wait for its reload.
@@ -261,19 +281,21 @@ func (r *regionPlanner) getDemandLimit(isLastWave bool) float64 {
 }
 
 // limitWave returns the part of wave that every region can take. It is empty rather than negligible, or than a split of a step that will soon fit.
-func (p *planner) limitWave(wave core.CohortSet) core.CohortSet {
+// With mayQueue, a region takes a wave for which its requests can wait. limiting is the last region that has cut the wave, or nil.
+func (p *planner) limitWave(wave core.CohortSet, mayQueue bool) (limited core.CohortSet, limiting *regionPlanner) {
 	if wave.IsEmpty() {
-		return wave
+		return wave, nil
 	}
 	limited, isLastWave := wave, p.remaining.Subtract(wave).IsEmpty()
 	for _, region := range p.regions {
 		region.loadAssignments(p)
 		demandLimit := region.getDemandLimit(isLastWave)
-		if region.getMovedDemand(region.remaining.Subtract(limited)) <= demandLimit {
+		if demand := region.getMovedDemand(region.remaining.Subtract(limited)); demand <= demandLimit || mayQueue && region.canQueue(demand) {
 			continue
 		}
+		limiting = region
 		if p.needsCanary() || isLastWave && p.reloadTime <= briefReloadTime && region.sumSlots((*Worker).isArriving) > 0 {
-			return core.CohortSet{}
+			return core.CohortSet{}, region
 		}
 		// selectCohorts counts every cohort that is no candidate as moved.
 		deferred := region.remaining.Subtract(limited)
@@ -281,9 +303,9 @@ func (p *planner) limitWave(wave core.CohortSet) core.CohortSet {
 	}
 	isNegligible := p.isNegligible(limited) && !slices.ContainsFunc(p.regions, func(region *regionPlanner) bool { return !region.isNegligible(limited) })
 	if limited != wave && isNegligible {
-		return core.CohortSet{}
+		return core.CohortSet{}, limiting
 	}
-	return limited
+	return limited, limiting
 }
 
 // regionPreparer is the preparer of one region.

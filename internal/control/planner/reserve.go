@@ -20,12 +20,12 @@ func (a allocator) keepReserve(role Role) {
 		largestSiteIndex := slices.Index(siteSlots, slices.Max(siteSlots))
 		survivesSiteLoss := plannedSlots-siteSlots[largestSiteIndex] >= streamCount
 		survivesWorkerLoss := plannedSlots-a.getLargestWorkerSlots(matchPlanned(role)) >= streamCount
-		incomingSlots := a.sumSlotsBySite(matchReadyOrArriving)
+		incomingSlots, regionBudgets := a.sumSlotsBySite(matchReadyOrArriving), a.listRegionBudgets(role, 0)
 		candidates := a.listWorkers(func(worker *Worker) bool {
 			isUseful := !survivesWorkerLoss || !survivesSiteLoss && worker.SiteIndex != largestSiteIndex
 			// A site of several workers would spill all of its new requests without this one.
 			isNeeded := incomingSlots[worker.SiteIndex] == worker.Slots && worker.isArriving() && totalSlots[worker.SiteIndex] > worker.Slots
-			return isUseful && !isNeeded && worker.Slots <= spareSlots && worker.canRetain(role)
+			return isUseful && !isNeeded && worker.Slots <= spareSlots && regionBudgets[worker.SiteIndex].canSpareIncoming(worker) && worker.canRetain(role)
 		})
 		if len(candidates) == 0 {
 			return

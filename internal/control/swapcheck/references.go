@@ -143,7 +143,11 @@ func (j *Job) isOverloaded(fleet Fleet, region core.RegionName) bool {
 	}
 	slots := fleet.sumServingSlots()
 	isSaturated := !fleet.IsRollingOut && !fleet.HasCutoverQueue && slots < fleet.StreamCount+saturatedDeviationCount*math.Sqrt(fleet.StreamCount)
-	return slots < max((1+fleet.SlackShare)*fleet.StreamCount, 1) && hasLasted(overloadTimeout) || isSaturated && hasLasted(saturationTimeout)
+	neededSlots := max((1+fleet.SlackShare)*fleet.StreamCount, 1)
+	if region != "" { // One worker can be much of a region, whose cutover has no other slots.
+		neededSlots += saturatedDeviationCount * math.Sqrt(fleet.StreamCount)
+	}
+	return slots < neededSlots && hasLasted(overloadTimeout) || isSaturated && hasLasted(saturationTimeout)
 }
 
 // sumServingSlots returns the slots of the workers that serve, or will once their engines have loaded.

@@ -14,7 +14,7 @@ func TestBusyRegionSparesNoReferenceAndGetsItsOwnBack(t *testing.T) {
 	s.settle()
 	require.Equal(t, []string{"worker14", "worker19"}, s.listReferences())
 
-	s.regionalStreamCounts["site2"] = 390
+	s.regionalStreamCounts["site2"] = 325
 	s.settle()
 	require.NotContains(t, s.listReferences(), "worker14")
 	require.Contains(t, s.listReferences(), "worker19")

@@ -435,8 +435,10 @@ type Status struct {
 	Witnesses *WitnessStatus `protobuf:"bytes,160,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The sites' figures include requests that have queued because workers reloaded.
 	HasCutoverQueue bool `protobuf:"varint,121,opt,name=has_cutover_queue,json=hasCutoverQueue,proto3" json:"has_cutover_queue,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The distinct regions of the API keys, sorted.
+	KeyRegions    []string `protobuf:"bytes,220,rep,name=key_regions,json=keyRegions,proto3" json:"key_regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -635,6 +637,13 @@ func (x *Status) GetHasCutoverQueue() bool {
 		return x.HasCutoverQueue
 	}
 	return false
+}
+
+func (x *Status) GetKeyRegions() []string {
+	if x != nil {
+		return x.KeyRegions
+	}
+	return nil
 }
 
 // VersionShare is the part of the clients that is admitted at one epoch. Shares are from 0 to 1.
@@ -1606,7 +1615,7 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x1a.gulmora.control.v1.StatusR\x06status\"\x13\n" +
 	"\x11GetHistoryRequest\"M\n" +
 	"\x12GetHistoryResponse\x127\n" +
-	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xba\t\n" +
+	"\brollouts\x18\x01 \x03(\v2\x1b.gulmora.control.v1.RolloutR\brollouts\"\xdc\t\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
@@ -1633,7 +1642,9 @@ const file_gulmora_control_v1_operator_service_proto_rawDesc = "" +
 	"\rhistory_state\x18x \x01(\x0e2 .gulmora.control.v1.HistoryStateR\fhistoryState\x12*\n" +
 	"\x10departed_workers\x18\x96\x01 \x03(\tR\x0fdepartedWorkers\x12@\n" +
 	"\twitnesses\x18\xa0\x01 \x01(\v2!.gulmora.control.v1.WitnessStatusR\twitnesses\x12*\n" +
-	"\x11has_cutover_queue\x18y \x01(\bR\x0fhasCutoverQueue\"\xd1\x01\n" +
+	"\x11has_cutover_queue\x18y \x01(\bR\x0fhasCutoverQueue\x12 \n" +
+	"\vkey_regions\x18\xdc\x01 \x03(\tR\n" +
+	"keyRegions\"\xd1\x01\n" +
 	"\fVersionShare\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
