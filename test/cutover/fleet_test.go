@@ -48,6 +48,8 @@ type fleetOptions struct {
 	requestRate          float64
 	meanOutputTokenCount float64
 	seed                 uint64
+	// regions, unless nil, has that of each site, whose traffic then uses only that region's key.
+	regions []core.RegionName
 }
 
 // fleet runs every role with default settings.
@@ -61,6 +63,8 @@ type fleet struct {
 	routerAddresses map[core.SiteName][]string
 	key             apikey.Key
 	secret          string
+	// regionalSecrets is keyed by site.
+	regionalSecrets map[core.SiteName]string
 }
 
 // startFleet returns a fleet that has its reference engines, serves v2, and has served v1.
@@ -78,6 +82,7 @@ func startFleet(t *testing.T, nodes *nodetest.Fleet, options fleetOptions) *flee
 		nodes.Network.SetLink(nodetest.ClientSite, site, memnet.Link{Latency: clientLatency})
 	}
 	f.startNodes(layout.Nodes())
+	f.createRegionalKeys()
 	for _, version := range []core.VersionName{"v1", "v2"} {
 		f.rollOut(version)
 	}
@@ -89,6 +94,10 @@ func (f *fleet) startNodes(layout []topology.Node) {
 	for index, described := range layout {
 		created[index], members[index] = f.nodes.NewNode(described.Name, described.Role, described.Site)
 		members[index].SlotCount = described.SlotCount
+		if f.regions != nil && described.Role == core.RoleRouter {
+			region := f.regions[slices.Index(f.sites, described.Site)]
+			created[index].Config.Region, members[index].Region = region, region
+		}
 	}
 	controls := slices.DeleteFunc(slices.Clone(members), func(member core.Member) bool { return member.Role != core.RoleControl })
 	for _, self := range created {

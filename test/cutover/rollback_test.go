@@ -141,6 +141,7 @@ func TestMeasureRollbacks(t *testing.T) {
 	for name, options := range map[string]fleetOptions{
 		"main-job": newMainJobOptions(12), "6-sites": newMainJobOptions(6),
 		"65-percent": newLargeSiteOptions(0.65), "85-percent": newLargeSiteOptions(0.85), "93-percent": newLargeSiteOptions(0.93),
+		"regions": newRegionalOptions(),
 	} {
 		for index := range uint64(*seedCount) {
 			seeded := options

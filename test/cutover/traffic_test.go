@@ -3,6 +3,7 @@ package cutover_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -94,7 +95,7 @@ func (t *traffic) sendRequest(ctx context.Context, address string, body []byte, 
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+t.secret)
+	request.Header.Set("Authorization", "Bearer "+cmp.Or(t.regionalSecrets[record.site], t.secret))
 	response, err := t.client.Do(request)
 	if err != nil {
 		return err

@@ -148,11 +148,7 @@ func ComputePlan(fleet *Fleet, policy Policy) Plan {
 	if len(plan.UntriedSiteIndexes) > 0 || p.awaitsSiteVerdict(plan.Wave) {
 		plan.Wave = core.CohortSet{}
 	}
-	if limited := p.limitWave(plan.Wave); limited != plan.Wave {
-		if plan.Wave = limited; limited.IsEmpty() {
-			allocator.unblockRegions()
-		}
-	}
+	allocator.applyRegionLimits(&plan)
 	plan.WorkersAtCommit = p.planDrainsAtCommit(plan.Wave)
 	return plan
 }
