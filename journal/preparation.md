@@ -34,7 +34,7 @@ up to 20% for that long, and was not built. The last round's engines stay awake,
   12 seeds took 585-597 s. Equal arrivals would take about 630 s.
 - **More is started than is required**: 3% and two standard deviations. With 4% alone, a dip of a small fleet's load at the end of a round cost it 30 s, with starts of 60 s.
 - **The load is a mean that follows rises.** The 15 s mean alone started too many workers while traffic ramped up, and the first peak aborted them.
-- **Starts are aborted late**: at 95% of the mean load, or at a wait of 1 s. Half of the seeds above still aborted 3 to 7 starts, within that range of times. Their cause was not examined.
+- **Starts are aborted late**: at 95% of the mean load, or at a wait of 1 s. Random arrivals [still cause some](#aborted-starts).
 - **References keep their role.** With two of them, 46 workers take 600-629 s. Dismissing them would add two starts a round, but an urgent fix after an abort would then wait 180 s for its confirmation.
 - **`--stage-only` prepares every worker**, because the load at the promotion is unknown. Reporting it as staged earlier would let a promotion find the spare workers in the middle of a start.
 - **Estimates use the planner itself**, on a fleet that serves one version, merged to 250 workers. The test requires them within 15% of the model's rollout, and within 3 s of its rollback.
@@ -46,6 +46,24 @@ up to 20% for that long, and was not built. The last round's engines stay awake,
 - A site's sums say that some start has ended, not whose. Returning the worker that the leader guessed would abort a start, so only its own report counts.
 - The planner corrected every load by the median error of the finished ones, and raised it to the median age of the running ones. Both now exclude wakes, which a start of 170 s would turn into a stall.
 - Selecting each worker from all candidates took 2 s for 6,000 workers. One queue for each site takes about 20 ms.
+
+## Aborted starts
+
+Without any fault, 9 of 24 seeds at 65% abort 3-6 starts. The margin for random arrivals is 3% above the mean load, which is 33 workers. But a start begins whenever the 15 s mean permits one, and outlasts that dip,
+so the old version ends on the 31 or 32 workers of the lowest estimate, at 98-100% of their slots. A queue of 1 s then builds up within minutes, and the return of workers is sized for that peak.
+
+| Option, 24 seeds, files after 7 s and 50 s | Seeds with aborts | Seeds over 600 s | Slowest | Longest delay |
+| --- | --- | --- | --- | --- |
+| As it is | 9 | 5 | 625 s | 3.0 s |
+| A mean of 90 s as the floor of the load | 8 | 7 | 625 s | 3.0 s |
+| Abort at a wait of 2 s | 3 | 5 | 628 s | 3.6 s |
+| Both | 3 | 7 | 628 s | 3.6 s |
+| At least 1.5 standard deviations above the load | 5 | 9 | 627 s | 2.7 s |
+| The same, above the mean of 90 s | 4 | 12 | 627 s | 2.7 s |
+| At least 2.2 standard deviations | 1 | 20 | 627 s | 2.3 s |
+
+The first guess was that the dips alone are the defect, and that a longer mean removes the aborts. It did not. Every option that does either slows the rollout or lengthens a wait, because the one or two extra
+starts of a round are what lets the third round end on the early sites' workers, 40 s sooner. An aborted start costs only that gain. So nothing was changed.
 
 ## Measurements
 
@@ -69,6 +87,10 @@ The last row is at the limit of the routers' queue, and its prediction was too l
 | 40% more load for 40 s | 602-637 s | 8.2 s |
 | A crash of a sixth of the workers with sleepers | 579-720 s | 4.1 s |
 | A lost site | 744-974 s | 11.8 s |
+
+`TestMeasureFaultPairs` injects each of the 15 pairs of those six faults into six phases: the first round, its end, the second round, a staged release, the commit and the rollback. With 24 workers at 62% and 60 s starts,
+no case refused a request or stalled. Faults of a whole version found [B700](bugs/B700-wakes-that-fail-after-the-commit.md). If no old engine wakes, the rollout or its rollback stalls without a refusal, because
+its workers can no longer take turns.
 
 Real processes ran once each, on four saturated cores, with simulated engine delays. No request failed, and no promise was broken.
 

@@ -79,6 +79,12 @@ Nothing was changed, because each saving loses something. Four sequences of four
 A shorter prompt stays inside one 128-token block. Omitting the preceding request after a process's first fingerprint saves a tenth, and risks a ban if a buffer is scratch for only one version.
 The cost is 19 passes over the weights at a CPU's 9 GB/s, which a GPU makes in well under a second (an estimate).
 
+## Fingerprints that failed
+
+- vLLM caps a request at the `max_new_tokens` of the generation defaults, so a limit under 17 cut the fingerprint's decode steps, and that engine could neither swap nor sleep. Further requests with longer prompts would have
+  replaced decode steps by prefills, which a reference with other defaults does not equal. The plugin instead lifts the limit for that request, by a header that no client can set.
+- A pooling model has no logprobs, so its wake could not be checked. Its embedding takes their place, scaled to a mean square of 1: the values of a unit vector of 4,096 dimensions are about as small as the tolerance.
+
 ## Pinned copies
 
-The comparison of loaders on a GPU did not run, because no machine was available in five attempts. So the swap still uses vLLM's `reload_weights`, for which others report about 17 s at 140 GB, and 4 s remains checkpoint-engine's figure.
+The comparison of loaders on a GPU did not run, because no machine was available in any of nine attempts. So the swap still uses vLLM's `reload_weights`, for which others report about 17 s at 140 GB, and 4 s remains checkpoint-engine's figure.

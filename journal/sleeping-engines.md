@@ -33,7 +33,7 @@ Times from a desired state until the version is ready, in virtual time, with a s
 - **The old engine has no timeout.** A timer would save only host memory that nothing else claims, and would turn a late rollback from seconds into a stall. The next rollout evicts it instead.
 - **Sleepers share `host_memory_limit` with locked files**, and come first. A second limit would let their sum exceed the machine.
 - **A failed start evicts the sleeper only for a committed version.** The sleeper's remainder may be the cause, but for a target the cause is usually the release, and the old engine must be able to return.
-- **A reference engine does not sleep beside a serving one.** It would have to wake to load a version, which takes the serving engine out of service for that load.
+- **A reference engine does not sleep beside a serving one.** The [standby](reference-standby.md) is the reverse.
 
 The first version put every drained engine to sleep under `swap_timeout`. The release that is rolled back is the one most likely to hang, so a rollback could have waited five minutes for a sleep, where
 a stop takes at most 10 s. A stalled engine now stops, and later copies are limited to four times the worker's longest sleep ([B601](bugs/B601-hung-first-sleep-delays-a-rollback.md)). The health monitor's last check could also reach SGLang
@@ -59,6 +59,16 @@ canceled the early activation, which cost 9 s. The previous release was not run,
 
 A name is never redefined while the worker runs. An engine is inspected after its start, so a command that changed meanwhile would give it the profile of a program that it does not run.
 Content is applied only after two equal reads, because a truncated list of arguments can be valid, and would then keep its name.
+
+The first trial as a user, with the deploy scripts, found no fault in the worker, but two in the steps. `node update`, which the deployment guide teaches for any setting, restarts every worker for the new command.
+And the documented loop over `install-node` ran one SSH session at a time, and returned before a worker had read the file.
+
+| Option | Verdict |
+| --- | --- |
+| `node update` detects settings that need no restart | Rejected. It would have to tell the activation not to restart, and a user's own `--activate-command` that ignored this would restart 16 workers at once, whatever the load. |
+| `node update --no-restart` | Chosen. It waits for each worker's hash of its settings, and names those that need a restart after all. Three workers took 3 s. |
+
+`TestEngineUpgradeAndItsRollbackRestartNoWorker` follows the steps under traffic, with a mock of SGLang that sleeps. No process of the fleet restarts, and the rollback starts no engine.
 
 ## The random test
 
