@@ -106,7 +106,8 @@ The pages that they cite are those of that time.
 
 ## Measurements and reviews
 
-- [full-size](full-size.md): The runs on separate machines, up to 720 workers. [full-size/](full-size/) has their input files.
+- [full-size](full-size.md): The runs on separate machines, up to 720 workers.
+- [lab-hosts](lab-hosts.md): One scenario on several machines, without a channel for commands.
 - [measurements](measurements.md): Earlier figures, and details that the performance page omits.
 - [measurements-2](measurements-2.md): Figures from v0.3.0 to the development of v0.6.0, with their commits.
 - [changes-before-v0.6](changes-before-v0.6.md): The detailed additions and fixes of v0.3.0 and v0.4.0.

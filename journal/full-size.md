@@ -319,7 +319,7 @@ planned, so the last two steps were compressed.
 
 ## Running the plan
 
-The files are in [full-size/](full-size/).
+[`lab hosts`](lab-hosts.md) has replaced these steps. Their input files are in `journal/full-size/` at 7cf20d5c.
 
 | Order | Where | Action |
 | --- | --- | --- |

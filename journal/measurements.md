@@ -750,7 +750,7 @@ of the slots: the emulated ratio is the harder case. Its power loss cut its 6,75
 with an error event, and lasted until the end of the run. No other site lost a stream.
 
 ```sh
-gulmora lab load --site SITE --traffic journal/full-size/traffic.yaml --duration 0   # beside each router
+gulmora lab load --site SITE --traffic journal/full-size/traffic.yaml --duration 0   # beside each router; the file is at 7cf20d5c
 gulmora rollout start v2
 gulmora lab check *.summary --clock-uncertainty 50ms --run run.yaml --worker-logs logs
 ```

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control"
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/lab/hosts"
 	"github.com/gulmora/gulmora/internal/lab/load"
 	"github.com/gulmora/gulmora/internal/lab/report"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
@@ -80,6 +81,7 @@ func TestExampleConfigurationFilesAreValid(t *testing.T) {
 	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "fleet.yaml", core.Member{}), &provision.Description{}))
 	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "run.yaml"), &report.Input{}))
 	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "release.yaml", release.Release{}), &release.Release{}))
+	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "hosts.yaml", hosts.Layout{}), &hosts.Layout{}))
 	nodeConfig := launch.DefaultConfig()
 	require.NoError(t, yamlfile.Decode(readDocumentedFile(t, "node.yaml", node.Config{}.TLS, node.Config{}.Network), &nodeConfig))
 

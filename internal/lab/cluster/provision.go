@@ -129,8 +129,7 @@ func getHostMemoryShare(fleetTopology topology.Topology) int64 {
 	return int64(heapbudget.ReadMemoryCap()) / 4 / int64(max(len(fleetTopology.Nodes()), 1))
 }
 
-// BuildSettings returns each role's section. hostMemoryLimit is the default for each worker, in bytes.
-func BuildSettings(fleetTopology topology.Topology, hostMemoryLimit int64) topology.Settings {
+func buildSettings(fleetTopology topology.Topology, hostMemoryLimit int64) topology.Settings {
 	settings := topology.Settings{core.RoleWorker: yamlfile.Settings{}.With("engine.type", "fake").With("host_memory_limit", hostMemoryLimit)}
 	if fleetTopology.LeaseTTL != 0 {
 		settings[core.RoleControl] = yamlfile.Settings{}.With("lease_ttl", fleetTopology.LeaseTTL)
@@ -141,11 +140,13 @@ func BuildSettings(fleetTopology topology.Topology, hostMemoryLimit int64) topol
 	return settings.Merge(fleetTopology.Settings)
 }
 
-func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
-	settings, scheme := BuildSettings(c.topology, getHostMemoryShare(c.topology)), "http://"
-	if c.topology.HasClientTLS {
-		tls := yamlfile.Settings{}.With("client_tls.certificate", c.GetClientCAPath()).With("client_tls.key", c.getPath(clientKeyFile))
-		settings, scheme = settings.Merge(topology.Settings{core.RoleRouter: tls}), "https://"
+// DescribeSettings returns a lab's fleet without its nodes. hostMemoryLimit is each worker's default, in bytes.
+// The two paths apply if the topology has client TLS.
+func DescribeSettings(fleetTopology topology.Topology, hostMemoryLimit int64, certificatePath, keyPath string) provision.Description {
+	settings := buildSettings(fleetTopology, hostMemoryLimit)
+	if fleetTopology.HasClientTLS {
+		tls := yamlfile.Settings{}.With("client_tls.certificate", certificatePath).With("client_tls.key", keyPath)
+		settings = settings.Merge(topology.Settings{core.RoleRouter: tls})
 	}
 	description := provision.Description{
 		HasClientIDKey:  true,
@@ -155,11 +156,16 @@ func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
 		Worker:          settings[core.RoleWorker],
 		Origin:          settings[core.RoleOrigin],
 	}
-	for _, site := range c.topology.Sites {
+	for _, site := range fleetTopology.Sites {
 		if site.Region != "" {
 			description.Sites = append(description.Sites, provision.Site{Name: site.Name, Region: site.Region})
 		}
 	}
+	return description
+}
+
+func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
+	description := DescribeSettings(c.topology, getHostMemoryShare(c.topology), c.GetClientCAPath(), c.getPath(clientKeyFile))
 	for index, node := range plan.nodes {
 		address := plan.getAddress(index, peerPort)
 		described := provision.Node{
@@ -173,7 +179,6 @@ func (c *Cluster) describeFleet(plan addressPlan) provision.Description {
 		}
 		if node.Role == core.RoleRouter {
 			described.ClientListen = plan.getAddress(index, clientPort)
-			described.URL = scheme + described.ClientListen
 		}
 		description.Nodes = append(description.Nodes, described)
 	}

@@ -27,7 +27,6 @@ import (
 	"github.com/gulmora/gulmora/internal/lab/cluster"
 	"github.com/gulmora/gulmora/internal/lab/runner"
 	"github.com/gulmora/gulmora/internal/lab/scenario"
-	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/model/synthetic"
 	"github.com/gulmora/gulmora/internal/net/transport"
 	"github.com/gulmora/gulmora/internal/provision"
@@ -134,15 +133,9 @@ func copyFile(from, to string) error {
 }
 
 func (p *Plan) describeFleet() provision.Description {
-	settings := cluster.BuildSettings(runner.BuildTopology(p.scenario), int64(hostMemoryFactor*float64(p.scenario.Model.Size)))
-	if p.scenario.Topology.HasClientTLS {
-		settings = settings.Merge(topology.Settings{core.RoleRouter: yamlfile.Settings{}.
-			With("client_tls.certificate", getNodeRelativePath(clientCertificateFile)).With("client_tls.key", getNodeRelativePath(clientKeyFile))})
-	}
-	description := provision.Description{
-		HasClientIDKey: true, DataRoot: filepath.Join(p.layout.Directory, dataDirectory),
-		Control: settings[core.RoleControl], Router: settings[core.RoleRouter], Worker: settings[core.RoleWorker], Origin: settings[core.RoleOrigin],
-	}
+	description := cluster.DescribeSettings(runner.BuildTopology(p.scenario), int64(hostMemoryFactor*float64(p.scenario.Model.Size)),
+		getNodeRelativePath(clientCertificateFile), getNodeRelativePath(clientKeyFile))
+	description.DataRoot = filepath.Join(p.layout.Directory, dataDirectory)
 	for _, node := range p.nodes {
 		described := provision.Node{
 			Member:      core.Member{Name: node.Name, Role: node.Role, Site: node.Site, Address: node.getPeerAddress(), SlotCount: node.SlotCount},

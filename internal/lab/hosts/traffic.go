@@ -16,9 +16,9 @@ import (
 func validateTraffic(config load.Config) error {
 	clients := config.Clients
 	if len(config.Groups)+len(config.Surges)+len(clients.Failover)+len(clients.SourceIPs)+clients.RetryCount > 0 ||
-		config.InvalidRate+config.Modulation.Amplitude+clients.HopFraction > 0 {
+		config.RegionalFraction+config.InvalidRate+config.Modulation.Amplitude+clients.HopFraction > 0 {
 		return errors.New("traffic: on several hosts each router has clients of its own, which excludes groups, surges, invalid_rate, " +
-			"modulation, and the clients' hop_fraction, retries, failover and source_ips")
+			"modulation, regional_fraction, and the clients' hop_fraction, retries, failover and source_ips")
 	}
 	return nil
 }
