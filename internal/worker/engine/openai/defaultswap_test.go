@@ -91,6 +91,13 @@ func TestVLLMSwapsItsTemplateAndDefaultsAsAStartReadsThem(t *testing.T) {
 		require.NoError(t, swapTo(original))
 		require.Equal(t, expectedOriginal, describeDefaults(t, f.loaded.(*instance)))
 	})
+	t.Run("a token limit of 1 leaves the fingerprint as it is", func(t *testing.T) {
+		expected := takeFingerprint(t, f.loaded.(*instance))
+		require.NoError(t, swapTo(stageVariant(enginetest.Files{generationFile: []byte(`{"max_new_tokens":1}`)})))
+		require.Equal(t, expected.GetLogprobs(), takeFingerprint(t, f.loaded.(*instance)).GetLogprobs())
+		require.EqualValues(t, 1, f.loaded.(*instance).defaults.chatMaxTokens)
+		require.NoError(t, swapTo(original))
+	})
 	t.Run("a broken template is left to the chat probe", func(t *testing.T) {
 		require.NoError(t, swapTo(stageVariant(enginetest.Files{enginetest.VLLMChatTemplateFile: []byte("{% for")})))
 		require.ErrorAs(t, engine.ProbeChat(t.Context(), f.loaded, "m1w1"), new(engine.WrongAnswerError))

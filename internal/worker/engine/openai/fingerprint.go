@@ -6,13 +6,16 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
+	"github.com/gulmora/gulmora/internal/worker/engine/openai/vllmplugin"
 )
 
 // The reference table stores fingerprints, so a change of these constants or of the plugin's digests needs a new cluster version.
@@ -34,10 +37,22 @@ func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, e
 	}
 	// vLLM fails a request if a corrupt parameter makes a logprob NaN.
 	_, precedingError := s.computeLogprobs(ctx, precedingPromptLength, precedingDecodeCount)
+	if precedingError != nil {
+		if _, err := s.computeEmbedding(ctx, precedingPromptLength); err == nil {
+			return s.takeDigestsAround(ctx, 0, nil, func() ([]float32, error) { return s.computeEmbedding(ctx, fingerprintPromptLength) })
+		}
+	}
+	return s.takeDigestsAround(ctx, fingerprintDecodeCount, precedingError, func() ([]float32, error) {
+		return s.computeLogprobs(ctx, fingerprintPromptLength, fingerprintDecodeCount)
+	})
+}
+
+// takeDigestsAround returns the fingerprint whose logprobs are the result of compute. A shorter request must have preceded it.
+func (s *server) takeDigestsAround(ctx context.Context, decodeCount uint32, precedingError error, compute func() ([]float32, error)) (*controlv1.Fingerprint, error) {
 	if _, err := s.callExtension(ctx, "gulmora_observe"); err != nil {
 		return nil, cmp.Or(precedingError, err)
 	}
-	logprobs, logprobsError := s.computeLogprobs(ctx, fingerprintPromptLength, fingerprintDecodeCount)
+	logprobs, logprobsError := compute()
 	replies, err := s.callExtension(ctx, "gulmora_get_digests")
 	if err != nil {
 		return nil, cmp.Or(logprobsError, err)
@@ -45,7 +60,7 @@ func (s *server) TakeFingerprint(ctx context.Context) (*controlv1.Fingerprint, e
 	return &controlv1.Fingerprint{
 		ParameterDigest: combineDigests(replies, func(reply rankReply) string { return reply.Parameters }),
 		DerivedDigest:   combineDigests(replies, func(reply rankReply) string { return reply.Derived }),
-		Logprobs:        logprobs, DecodeLogprobCount: fingerprintDecodeCount,
+		Logprobs:        logprobs, DecodeLogprobCount: decodeCount,
 	}, logprobsError
 }
 
@@ -76,11 +91,35 @@ func (s *server) computeLogprobs(ctx context.Context, promptLength, decodeCount 
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.postJSON(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), body)
+	response, err := s.postWithPluginMode(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_COMPLETIONS), body, vllmplugin.ModeFingerprint)
 	if err != nil {
 		return nil, err
 	}
 	return extractLogprobs(gjson.Get(response, "choices.0.logprobs.token_logprobs"), promptLength+decodeCount)
+}
+
+// computeEmbedding stands for the logprobs of a pooling model, which is compared only with itself, after a wake.
+// The values are scaled to a mean square of 1, because the tolerance of logprobs would accept any long unit vector.
+func (s *server) computeEmbedding(ctx context.Context, promptLength int) (values []float32, _ error) {
+	body, err := json.Marshal(map[string]any{"model": s.model.Name, "input": buildFingerprintPrompt(promptLength), "encoding_format": "float"})
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.postJSON(ctx, openaiwire.GetPath(workerv1.Endpoint_ENDPOINT_EMBEDDINGS), body)
+	if err != nil {
+		return nil, err
+	}
+	embedding, squareSum := gjson.Get(response, "data.0.embedding").Array(), 0.0
+	for _, value := range embedding {
+		squareSum += value.Num * value.Num
+	}
+	if !(squareSum > 0) {
+		return nil, errors.New("the engine returned no embedding")
+	}
+	for _, value := range embedding {
+		values = append(values, float32(value.Num/math.Sqrt(squareSum/float64(len(embedding)))))
+	}
+	return values, nil
 }
 
 func extractLogprobs(values gjson.Result, expectedCount int) (logprobs []float32, _ error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/core/units"
+	"github.com/gulmora/gulmora/internal/model/store"
 	"github.com/gulmora/gulmora/internal/worker/engine"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest"
 	"github.com/gulmora/gulmora/internal/worker/engine/enginetest/mockserver"
@@ -144,4 +145,33 @@ func TestVLLMSleepsAndWakes(t *testing.T) {
 	asleep, _ = sleepInstance(t, awake)
 	_, err = asleep.Wake(t.Context())
 	require.ErrorContains(t, err, "500")
+}
+
+func TestVLLMWithAPoolingModelSleepsAndWakes(t *testing.T) {
+	server, faults := enginetest.GetSwappingVLLMServer(t, "SLEEP=emulated")
+	awake := loadRealServer(t, withArguments(server, vllmSleepArgument, "--runner", "pooling", "--max-model-len", "512"))
+	expected := takeFingerprint(t, awake)
+	require.Len(t, expected.GetLogprobs(), 64)
+	for _, difference := range []string{"", "its parameters"} {
+		asleep, _ := sleepInstance(t, awake)
+		awake = wakeSleeper(t, asleep)
+		require.Equal(t, difference, controlapi.DescribeFingerprintDifference(expected, takeFingerprint(t, awake)))
+		faults.Inject(t, "corrupt-wake")
+	}
+}
+
+func TestVLLMStandbyWakesAndSwapsAfterAReference(t *testing.T) {
+	server, _ := enginetest.GetSwappingVLLMServer(t, "SLEEP=emulated")
+	adapter, versions := newTestEngine(t, append(server.Command, vllmSleepArgument)...), enginetest.OpenStore(t)
+	adapter.config.Environment = server.Environment
+	f := &swapFixture{versions: [2]*store.Version{server.GenerateModel(1).StageComplete(t, versions), server.GenerateModel(2).StageComplete(t, versions)}}
+	standby, _ := sleepInstance(t, loadInstance(t, adapter, f.versions[0]))
+	started, err := adapter.StartReference(t.Context(), f.versions[0])
+	require.NoError(t, err)
+	t.Cleanup(started.Close)
+	require.NoError(t, started.LoadVersion(t.Context(), f.versions[1]))
+	expected := takeFingerprint(t, started)
+	started.Close()
+	require.NoError(t, f.swapProcess(t, wakeSleeper(t, standby).Detach(), 1))
+	require.Empty(t, controlapi.DescribeFingerprintDifference(expected, takeFingerprint(t, f.loaded)))
 }

@@ -57,16 +57,20 @@ func (r rankReply) checkLoad(expectedInode uint64) error {
 	}
 }
 
-// postJSON also supervises the server, which has no instance during a swap. If its engine core dies,
-// vLLM closes its listener, but neither answers an open /collective_rpc nor exits before it ends.
 func (s *server) postJSON(ctx context.Context, path string, body []byte) (string, error) {
+	return s.postWithPluginMode(ctx, path, body, "")
+}
+
+// postWithPluginMode also supervises the server, which has no instance during a swap. If its engine core dies,
+// vLLM closes its listener, but neither answers an open /collective_rpc nor exits before it ends.
+func (s *server) postWithPluginMode(ctx context.Context, path string, body []byte, pluginMode string) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	serverError := make(chan error, 1)
 	go func() {
 		serverError <- s.waitForFailure(ctx, func() error { return nil })
 		cancel()
 	}()
-	response, failure := (&call{client: &s.client, request: &workerv1.Request{ResponseId: "swap"}}).fetchBody(ctx, path, body)
+	response, failure := (&call{client: &s.client, request: &workerv1.Request{ResponseId: "swap"}, pluginMode: pluginMode}).fetchBody(ctx, path, body)
 	cancel()
 	if err := <-serverError; err != nil {
 		return "", err

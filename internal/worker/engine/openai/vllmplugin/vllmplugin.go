@@ -21,6 +21,8 @@ const (
 	ModeReplay = "replay"
 	// ModeCount applies to an unstreamed request. It generates nothing, and the response is only a StartEvent.
 	ModeCount = "count"
+	// ModeFingerprint lifts the token limit of the generation defaults.
+	ModeFingerprint = "fingerprint"
 	// ModeCheckDefaults applies to a request without sampling parameters. It generates nothing, and the response is only a DefaultsEvent.
 	// It also tests that the server's chat template and generation defaults can be replaced, and restores them.
 	ModeCheckDefaults = "check-defaults"

@@ -68,8 +68,12 @@ def wrap_method(method: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitabl
             from .defaults import check_defaults
             return check_defaults(handler, raw_request.app.state, mode == "reload-defaults",
                                   lambda probed: method(probed, request, raw_request, *arguments, **options))
-        # The copy shares all state with handler, except for its engine client.
+        # The copy shares all state with handler, except for what a mode replaces.
         handler = copy.copy(handler)
+        if mode == "fingerprint":
+            if defaults := getattr(handler, "default_sampling_params", None):
+                handler.default_sampling_params = {name: value for name, value in defaults.items() if name != "max_tokens"}
+            return await method(handler, request, raw_request, *arguments, **options)
         if mode == "count":
             handler.engine_client = CountClient(handler.engine_client)
             return handler.engine_client.count_prompt(functools.partial(method, handler, request, raw_request, *arguments, **options))
