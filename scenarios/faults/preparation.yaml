@@ -1,20 +1,6 @@
 # A fault in the second round of a release that is prepared with sleeping engines, when some of them are asleep and others start.
-# One resident version is at 60% utilization, and clients have no IDs.
 format_version: 1
-extends: base/fleet.yaml
-topology: {slots: 16}
-model:
-  size: 2MB
-  load_delay: 15s
-  sleep_delay: 500ms
-  wake_delay: 500ms
-  resident_version_limit: 1
-  versions: [{name: v1, size: 1MB}, {name: v2}]
-traffic: {rate: 125}
-timeline:
-  - {name: upgrade, at: 10s, rollout: {version: v2}, expect: {deadline: 120s}}
-  - {name: event, at: upgrade.start + 25s}
-timeout: 6m
+extends: base/preparation.yaml
 matrix:
   - - name: abort
       timeline:
