@@ -1,12 +1,11 @@
 # B47: A release that hangs or is slow blocks its own rollback
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Found by:** independent testing of 141606f
-- **Tests:** `TestHungReleaseDoesNotBlockItsReplacement`, `TestSlowReleaseDoesNotBlockItsRollback` (an expected failure for one fleet) and `TestSlowFirstTokenDoesNotPermitShedding` in `internal/control/leader`; `TestOnlyAnAbnormalVersionIsReportedOutsideABake` in `internal/bake`; `TestLengthOfAnUnstreamedResponseReachesTheBakeSample` in `internal/router/dispatch`
+- **Tests:** `TestHungReleaseDoesNotBlockItsReplacement`, `TestSlowReleaseDoesNotBlockItsRollback`, `TestRollbackOfSlowTokensAllowsForTheFirstToken` and `TestSlowFirstTokenDoesNotPermitShedding` in `internal/control/leader`; `TestOnlyAnAbnormalVersionIsReportedOutsideABake` in `internal/bake`; `TestLengthOfAnUnstreamedResponseReachesTheBakeSample` in `internal/router/dispatch`
 - **Changelog:** A release whose requests hang, or are several times slower, no longer stalls its rollback, and a hanging one does not stall a rollout forward.
 - **Upgrade step:** none
 - **Cost:** Such a rollback refuses requests without `--accept-shedding`, but only while the old version fails them too. A router that sees such a version adds about 5 kB to each renewal during the rollout.
-- **Known issue:** With client IDs and restarting workers, the rollback of a slow release that leaves slots free moves in waves, and can take several restarts; `--accept-shedding` or `--urgent` is faster.
 
 ## Symptom
 
@@ -30,10 +29,10 @@ The count of stalled streams was rejected as evidence: it includes a healthy eng
 The first attempt passed in the model, but took 58 s on real processes, because routers sent their samples only during a bake. They now also send them
 during a rollout if they see such a version, and the model uses the same function.
 
-Taking that single step even where waves fit shortened such rollbacks from 2-9 minutes to one restart. It was rejected: if first tokens take 3 s on both versions,
-the token interval overstates the slowdown, and 18 workers in the model then refused 2,363 requests where waves refused none.
-
-No arithmetic forbids a faster plan for the remaining fleet: its 29 streams on the faster version would fill 90% of its one spare worker. That leaves no room for an error of the estimated slowdown, so the plan keeps its waves.
+Taking that single step even where waves fit was at first rejected: if first tokens take 3 s on both versions, the token interval overstates the slowdown,
+and 18 workers in the model refused 2,363 requests where waves refused none. The estimate now leaves the median first token out of the slowdown, and the step replaces
+a forecast of several rounds. Six workers with 60 s restarts roll back in one restart instead of over two. The 18 workers keep their waves and refuse nothing; without the correction they refuse 136-2,624.
+Permitting the step after the first wave too refused 65 there, so it must be the first.
 
 A slowdown below 2.5 still counts as load, and can stall a rollback visibly. In a rollout forward, hung unstreamed requests hold a draining worker for up to `token_timeout`.
 

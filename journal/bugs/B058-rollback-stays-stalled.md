@@ -30,6 +30,10 @@ would avoid that, but fails those requests instead.
 The arithmetic for 173 streams on 3 workers of 64 slots: two workers serve 74% of the arrivals until the last old stream ends, after 60-90 s, which adds 16-23 s of delay. Before that,
 one worker serves 37% for about 11 s, which adds 4 s more. The sum exceeds the queue's 20 s in any order of reloads.
 
+Nor can a plan wait for a moment without a long stream, although `max_tokens` would show one. The queue covers the last worker for about 60 s only if the first 11 s cost nothing, and for 45 s with their 4 s and the
+spread of the arrivals. About 4% of the open streams have over 45 s left, so none of 173 has at one moment in a thousand. Requests are served in order of arrival, so the queue's limit is the same for all of them.
+What remains is to refuse requests, to cut streams, or a longer `rollout_queue_timeout`, and each is the operator's choice.
+
 ## Verification
 
 The first test above fails on the code before the fix.

@@ -36,6 +36,10 @@ Without client IDs, all clients move at once, so the reloads cannot be spread ov
 No plan avoids it without ending streams. The reloads (1,550 slot-seconds), the last old worker (24 slots for 60 s, or 1,440) and the 170 requests that queue while the lost site's leases expire (1,790)
 need 104 s of the 46 idle slots. Drains that [start earlier](../cutover-queue.md) change only the first term, by a tenth.
 
+The third term has one alternative: the preloaded workers swap back while the gate is blocked, and later forward again. For five workers that costs 1,100 slot-seconds, so the least sum is 4,090, or 89 s.
+The test asks for a short queue after 65-75 s in six seeds. By then random arrivals and lengths have added a standard deviation of 2.6 s of delay.
+Giving the queue [the workers that old streams do not fill](../cutover-tuning.md) does not help, because only one is left. The worst seed still has 7.7 s.
+
 ## Verification
 
 The five cases failed on ecccb42, and the histories of three were read for their open streams and queues. The five changes ran only in the model, and none refused a request.

@@ -141,7 +141,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B31](B031-damaged-target.md) | The gate counts a worker with a dead engine or deleted files | fixed |
 | [B31](B031-replacement-lowers-gate-capacity.md) | A replacement lowers the capacity that the gate requires | fixed |
 | [B46](B046-rollback-loads-nowhere.md) | A rollback commits a version that loads nowhere | fixed |
-| [B47](B047-hung-release-blocks-rollback.md) | A release that hangs or is slow blocks its own rollback | partly fixed |
+| [B47](B047-hung-release-blocks-rollback.md) | A release that hangs or is slow blocks its own rollback | fixed |
 | [B58](B058-rollback-stays-stalled.md) | A rollback stays stalled after a start failure, or stalls without showing it | partly fixed |
 | [B59](B059-one-faulty-worker.md) | One faulty worker blocks a rollout | fixed |
 | [B60](B060-shedding-livelock.md) | `--accept-shedding` and `--urgent` livelock | fixed |
