@@ -291,3 +291,31 @@ func TestRequestThatAPeerRefusesInACutoverWaitsForItsOwnSite(t *testing.T) {
 		require.NotSame(t, local, f.receiveAttempt(peerRetryDelay).worker)
 	})
 }
+
+func TestFirstDrainOfASiteAlsoUsesTheEnginesOfLaterDrains(t *testing.T) {
+	const streamCount, tokenCount = 20, 600
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		sources := []*testEngine{f.addEngine(2*streamCount, digest1), f.addEngine(2*streamCount, digest1)}
+		f.calibratePrefill()
+		var clients []*testClient
+		for range len(sources) * streamCount {
+			clients = append(clients, f.startPrompt("", testPromptSize, tokenCount))
+			time.Sleep(testPrefillDuration)
+		}
+		time.Sleep(time.Second)
+		target := f.addEngine(4*streamCount, digest1)
+		f.assignDrains()
+		for _, source := range sources {
+			source.drainVersion()
+		}
+		durations := slices.Sorted(slices.Values(waitUntilEmpty(sources...)))
+		require.Less(t, durations[0], streamCount*testPrefillDuration*3/4, "two engines share the prefill")
+		require.Less(t, durations[1], 2*streamCount*testPrefillDuration+500*time.Millisecond, "the second drain ends no later")
+		waitUntilEmpty(target)
+		require.Equal(t, len(clients), target.countPrefills())
+		for _, client := range clients {
+			client.requireConsistent(tokenCount)
+			require.LessOrEqual(t, client.longestGap, pacing.MaxGap)
+		}
+	})
+}

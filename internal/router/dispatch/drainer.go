@@ -29,7 +29,7 @@ const (
 	coverageMargin    = 150 * time.Millisecond
 	ownPrefillFactor  = 1.25
 	racingPromptCount = 8
-	// unknownPromptCount mean prompts stand for a backlog that the router does not know or choose.
+	// unknownPromptCount mean prompts stand for each migrationBacklog that the router does not know or choose.
 	unknownPromptCount = 4
 	// A worker takes migrations up to a prefill backlog. The first source may queue most of its
 	// streams at once. While a source has a stream to start, later ones use only the engines that it leaves idle.
@@ -41,6 +41,14 @@ const (
 	// minDrainDuration is about what a worker's drain takes anyway. No stream that ends earlier migrates.
 	minDrainDuration = 400 * time.Millisecond
 )
+
+// getPeerMigrationBacklog returns the backlog up to which a site takes another's migrations. During a rollout those are of its leading drain.
+func getPeerMigrationBacklog(areDrainsAssigned bool) time.Duration {
+	if areDrainsAssigned {
+		return firstSourceBacklog
+	}
+	return migrationBacklog
+}
 
 // drainer moves streams off the workers that are draining, stopping or slow. It empties one
 // worker after another, as fast as the targets' prefill allows.
@@ -136,7 +144,9 @@ func (p *drainPass) drainSource(source drainSource) {
 			return
 		}
 		if stream.attempt.upstream != source.upstream {
-			stream.migration.avoidTarget(source.upstream, p.now)
+			if !source.takesFirstDrain {
+				stream.migration.avoidTarget(source.upstream, p.now)
+			}
 			return
 		}
 		switch {
@@ -224,8 +234,10 @@ func (p *drainPass) advanceMigration(stream *Stream) {
 	moved, ownDuration := stream.migration, p.estimate.GetDuration(stream.countPrefillBytes())
 	isWarmUp := ownDuration > warmUpThreshold && p.estimate.HasPrefixCache() && !moved.hasWarmedUp && version.localSlotCount > 0
 	// The backlog of a peer's worker is not known, and a warmed target is taken whatever its backlog.
-	unknownWait := min(migrationBacklog, unknownPromptCount*p.estimate.MeanDelay)
-	peerWait := version.longestRoundTrip + unknownWait
+	estimateWait := func(maxBacklog time.Duration) time.Duration {
+		return min(maxBacklog, unknownPromptCount*p.estimate.MeanDelay*(maxBacklog/migrationBacklog))
+	}
+	peerWait := version.longestRoundTrip + estimateWait(getPeerMigrationBacklog(len(p.desired.GetAssignments()) > 0))
 	prefillDuration := coverageMargin + p.estimate.FixedDuration + racingPromptCount*p.estimate.MeanDuration
 	maxBacklog := version.maxBacklog
 	switch {
@@ -233,7 +245,7 @@ func (p *drainPass) advanceMigration(stream *Stream) {
 		moved.fillReserve(0, 0, p.now)
 		mayUsePeer = false
 	case warmed != nil:
-		maxBacklog = moved.fillReserve(prefillDuration+unknownWait, 0, p.now)
+		maxBacklog = moved.fillReserve(prefillDuration+estimateWait(migrationBacklog), 0, p.now)
 	default:
 		coveredWait := moved.fillReserve(prefillDuration+time.Duration(ownPrefillFactor*float64(ownDuration)), max(firstSourceBacklog, peerWait), p.now)
 		maxBacklog, mayUsePeer = min(maxBacklog, coveredWait), mayUsePeer && coveredWait >= peerWait
@@ -272,10 +284,13 @@ func (p *drainPass) getStartLimit(version *versionDrain) int {
 	return int(min(math.Ceil(siteCount*p.ownShare), maxStartsPerPass))
 }
 
-// lacksLocalSlots reports whether the streams of the current source may leave the site. A peer's backlog is unknown, and a refusal
-// costs a round trip, so the leading drain leaves that to the later ones as far as it can.
+// lacksLocalSlots reports whether the streams of the current source may leave the site. A peer's backlog is unknown, and a refusal costs
+// a round trip, so the leading drain stays if it can. Later ones wait, because they would take prefill from other sites' leading drains.
 func (v *versionDrain) lacksLocalSlots(isLeadingDrain bool) bool {
-	return v.spareSlotCount < 0 && (!isLeadingDrain || v.localSlotCount < v.unstartedCount)
+	if v.hasLeadingDrain {
+		return isLeadingDrain && v.localSlotCount < v.unstartedCount
+	}
+	return v.spareSlotCount < 0
 }
 
 func (v *versionDrain) claimSlot(mayUsePeer bool, region core.RegionName) (isClaimed bool) {

@@ -27,6 +27,8 @@ type drainSource struct {
 	isBlockingLoad bool
 	// precedesQueue means that the worker is the result of findLeadingDrain.
 	precedesQueue bool
+	// takesFirstDrain means that the worker is a target of the site's first drain.
+	takesFirstDrain bool
 }
 
 func (w *worker) newDrainSource(siteWorkerCount int) drainSource {
@@ -59,6 +61,8 @@ type migrationTargets struct {
 	// isSlotAwaited means that the site's queued streams need these slots. longestWait is the age of this router's oldest.
 	isSlotAwaited bool
 	longestWait   time.Duration
+	// hasLeadingDrain means that findLeadingDrain has a result.
+	hasLeadingDrain bool
 }
 
 // listDrainSources puts the workers first that can be empty soonest. If free slots are scarce, they then empty whole workers.
@@ -77,6 +81,7 @@ func (s *scheduler) listDrainSources(now time.Time) (sources []drainSource) {
 		connected.drainStartedAt = cmp.Or(connected.drainStartedAt, now)
 		source.age, source.isBlockingLoad = now.Sub(connected.drainStartedAt), len(connected.status.readyDigests) == 0
 		source.precedesQueue = slices.ContainsFunc(source.digests, func(digest core.Digest) bool { return s.workers.findLeadingDrain(digest).upstream == source.upstream })
+		source.takesFirstDrain = !source.precedesQueue && !connected.isLeaving(now) && slices.ContainsFunc(source.digests, s.workers.isFirstDrainRunning)
 		sources = append(sources, source)
 	}
 	for _, listed := range s.peers.members {
@@ -116,6 +121,15 @@ func (p *workerPool) findLeadingDrain(digest core.Digest) (leading drainSource) 
 	return leading
 }
 
+// isFirstDrainRunning reports whether no worker has given up digest yet. A cutover waits for the first of each site. That drain also
+// uses the engines of the later ones, which are idle. Those streams move twice, but the ready workers prefill each only once.
+func (p *workerPool) isFirstDrainRunning(digest core.Digest) bool {
+	return p.areDrainsAssigned && !slices.ContainsFunc(p.members, func(listed *worker) bool {
+		isEmptying := listed.isDrainingVersion(digest) && listed.getLoad() > 0
+		return !listed.isReady(digest) && !isEmptying && listed.status.GetReport().GetReference() == nil
+	})
+}
+
 // areFreeSlotsClaimed reports whether the leading drain needs all free slots for digest.
 func (p *workerPool) areFreeSlotsClaimed(digest core.Digest, now time.Time) bool {
 	claimedCount := p.findLeadingDrain(digest).streamCount
@@ -126,6 +140,7 @@ func (s *scheduler) surveyMigrationTargets(digest core.Digest, now time.Time) (t
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	targets = s.workers.surveyMigrationTargets(digest, now)
+	targets.hasLeadingDrain = s.workers.findLeadingDrain(digest).upstream != nil
 	targets.isSlotAwaited, targets.longestWait = s.queue.IsSlotAwaited(digest) || targets.localSlotCount > 0 && targets.unclaimedSlotCount == 0, s.queue.GetLongestWait(digest, now)
 	for _, listed := range s.peers.members {
 		if slotCount, _ := listed.path.GetSpareSlots(now, digest, spill.PurposeMigration); slotCount > 0 {

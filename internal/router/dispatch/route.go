@@ -269,7 +269,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	}
 	if s.retry.isPeerMigration {
 		request.isPeerMigration = true
-		request.setMigration(false, request.excluded, migrationBacklog)
+		request.setMigration(false, request.excluded, getPeerMigrationBacklog(len(s.services.scheduler.getDesiredState().GetAssignments()) > 0))
 	}
 	if s.request.GetIsStreamed() {
 		request.prefillByteCount = request.promptSize

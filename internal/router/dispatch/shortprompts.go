@@ -30,8 +30,13 @@ func (w *worker) acceptsShortPrompt(key waitqueue.Key, estimate prefill.Estimate
 	return w.isReady(key.Digest) && w.isHealthy(now) && fillDuration > balance.MaxStartBacklog && w.getBacklog(estimate) <= maxOvertakeBacklog
 }
 
-// findShortPromptLocked returns the first stream that may overtake the queue for key now, or nil.
+// findShortPromptLocked returns the stream that may overtake the queue for key now, or nil.
 func (s *scheduler) findShortPromptLocked(key waitqueue.Key, now time.Time) *Stream {
+	if key.Reason == waitqueue.Cutover {
+		// These requests leave together, for the few workers that have the new version. A long prompt would delay all that follow it.
+		shortest, _ := s.queue.FindShortest(key, maxOvertakeDuration)
+		return shortest
+	}
 	if key.Reason != waitqueue.Capacity || key.GetRank() == waitqueue.RankUnclaimed || !s.queue.IsShortagePlanned(key.Digest, now) {
 		return nil
 	}
@@ -39,7 +44,10 @@ func (s *scheduler) findShortPromptLocked(key waitqueue.Key, now time.Time) *Str
 	if !slices.ContainsFunc(s.workers.members, func(listed *worker) bool { return listed.acceptsShortPrompt(key, estimate, now) }) {
 		return nil
 	}
-	return s.queue.FindOvertaker(key, maxOvertakeDuration, func(promptSize int) bool { return isShortPrompt(promptSize, estimate) })
+	if shortest, promptSize := s.queue.FindShortest(key, maxOvertakeDuration); isShortPrompt(promptSize, estimate) {
+		return shortest
+	}
+	return nil
 }
 
 // assignShortPromptSlotLocked returns the zero attempt unless request is the result of findShortPromptLocked. Otherwise it dequeues entry.

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/lease"
 )
 
 func TestShortPromptsOvertakeOnlyToAWorkerThatPrefillLimits(t *testing.T) {
@@ -38,4 +41,18 @@ func TestShortPromptsOvertakeOnlyToAWorkerThatPrefillLimits(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPausedRequestsStartWithTheShortestPrompt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addEngine(8, digest1)
+		f.admissions.Store(core.SelectCohort(0), lease.ErrPaused)
+		long, short := f.startPrompt("", 5*testPromptSize, 10), f.startPrompt("", testPromptSize, 10)
+		f.advanceTime(300 * time.Millisecond)
+		f.admissions.Clear()
+		f.advanceTime(time.Minute)
+		long.requireConsistent(10)
+		short.requireConsistent(10)
+		require.Less(t, short.firstTokenAt, long.firstTokenAt)
+	})
 }

@@ -80,8 +80,9 @@ func (p *workerPool) chooseHealthyWorker(request *slotRequest) placement {
 	if request.purpose == spill.PurposeStart && p.areFreeSlotsClaimed(request.digest, request.now) {
 		return placement{isBusy: true}
 	}
+	mayUseDraining := request.precedesQueue && p.isFirstDrainRunning(request.digest)
 	isEligible := func(candidate *worker) bool {
-		return candidate.isReady(request.digest) && candidate.isHealthy(request.now)
+		return (candidate.isReady(request.digest) || mayUseDraining && candidate.isDrainingVersion(request.digest)) && candidate.isHealthy(request.now)
 	}
 	isOnProbation := func(candidate *worker) bool { return candidate.health.IsOnProbation(request.now) }
 	if slices.ContainsFunc(p.members, isOnProbation) {
@@ -236,7 +237,7 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 		claimedCount := int64(p.findLeadingDrain(digest).streamCount)
 		offer.Start[digest], offer.LastResort[digest] = max(offer.Start[digest]-claimedCount, 0), max(offer.LastResort[digest]-claimedCount, 0)
 		// Other sites' migrations get only what this site's drains do not need.
-		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, migrationBacklog, now)), 0))
+		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, getPeerMigrationBacklog(p.areDrainsAssigned), now)), 0))
 	}
 	return offer
 }

@@ -164,21 +164,23 @@ func (q *Queue[Item]) FindFirst(key Key) (item Item) {
 	return item
 }
 
-// FindOvertaker returns the first item for key with a short prompt that started up to maxLag after the first of all, or the zero value.
-func (q *Queue[Item]) FindOvertaker(key Key, maxLag time.Duration, isShort func(promptSize int) bool) (item Item) {
+// FindShortest returns the item for key with the shortest prompt, among those that started up to maxLag after the first, or the zero value.
+func (q *Queue[Item]) FindShortest(key Key, maxLag time.Duration) (item Item, promptSize int) {
 	first := q.findFirstEntry(key)
 	if first == nil {
-		return item
+		return item, 0
 	}
-	for element := first.element; element != nil; element = element.Next() {
-		switch entry := element.Value.(*Entry[Item]); {
-		case entry.position.StartedAt.Sub(first.position.StartedAt) > maxLag:
-			return item
-		case isShort(entry.position.PromptSize):
-			return entry.item
+	shortest := first
+	for element := first.element.Next(); element != nil; element = element.Next() {
+		entry := element.Value.(*Entry[Item])
+		if entry.position.StartedAt.Sub(first.position.StartedAt) > maxLag {
+			break
+		}
+		if entry.position.PromptSize < shortest.position.PromptSize {
+			shortest = entry
 		}
 	}
-	return item
+	return shortest.item, shortest.position.PromptSize
 }
 
 // HasPredecessor reports whether another request gets every slot that entry could use before it. entry is or would be at position.

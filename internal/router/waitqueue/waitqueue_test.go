@@ -37,17 +37,21 @@ func TestRequestsLeaveInOrderOfTheirStart(t *testing.T) {
 
 func TestShortPromptOvertakesOnlyWithinTheLag(t *testing.T) {
 	queue := New[int](testLimits)
-	isShort := func(promptSize int) bool { return promptSize < 100 }
-	require.Zero(t, queue.FindOvertaker(capacityKey, time.Second, isShort))
+	findShortest := func() int {
+		item, promptSize := queue.FindShortest(capacityKey, time.Second)
+		require.Equal(t, item, promptSize)
+		return item
+	}
+	require.Zero(t, findShortest())
 	var entries [3]Entry[int]
 	for index, promptSize := range []int{500, 300, 50} {
 		position := newPosition(capacityKey, time.Duration(index)*time.Second)
 		position.PromptSize = promptSize
 		require.True(t, queue.Put(&entries[index], promptSize, position, startTime))
 	}
-	require.Zero(t, queue.FindOvertaker(capacityKey, time.Second, isShort))
+	require.Equal(t, 300, findShortest())
 	queue.Remove(&entries[0], startTime)
-	require.Equal(t, 50, queue.FindOvertaker(capacityKey, time.Second, isShort))
+	require.Equal(t, 50, findShortest())
 }
 
 func TestResumptionPrecedesOlderNewRequestsOfItsVersionOnly(t *testing.T) {
