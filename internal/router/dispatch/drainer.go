@@ -42,10 +42,11 @@ const (
 	minDrainDuration = 400 * time.Millisecond
 )
 
-// getPeerMigrationBacklog returns the backlog up to which a site takes another's migrations. During a rollout those are of its leading drain.
+// getPeerMigrationBacklog returns the backlog up to which a site takes another's migrations. During a rollout those are of a leading
+// drain that is slower than this site's own, so they precede it.
 func getPeerMigrationBacklog(areDrainsAssigned bool) time.Duration {
 	if areDrainsAssigned {
-		return firstSourceBacklog
+		return firstSourceBacklog + migrationBacklog
 	}
 	return migrationBacklog
 }
@@ -218,7 +219,7 @@ func (p *drainPass) estimateDrainDuration(stream *Stream) time.Duration {
 // advanceMigration fills the stream's reserve, and starts a target as soon as a slot is left for it, on a worker whose backlog the reserve hides.
 func (p *drainPass) advanceMigration(stream *Stream) {
 	version, warmed := p.getVersion(stream.getDigest()), stream.migration.getWarmedTarget()
-	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.lacksLocalSlots(p.precedesQueue) || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
+	mayUsePeer := !stream.isFromPeer && warmed == nil && (version.lacksLocalSlots(p.precedesQueue, p.estimate) || version.localSlotCount == 0 || stream.attempt.upstream.isPeer())
 	hasSlot := warmed != nil || !p.yieldsToQueue(stream) && version.claimSlot(mayUsePeer, stream.getRegion())
 	if sink, isSpilled := stream.response.sink.(*spillSink); isSpilled && !hasSlot {
 		sink.requestMigration()
@@ -285,10 +286,12 @@ func (p *drainPass) getStartLimit(version *versionDrain) int {
 }
 
 // lacksLocalSlots reports whether the streams of the current source may leave the site. A peer's backlog is unknown, and a refusal costs
-// a round trip, so the leading drain stays if it can. Later ones wait, because they would take prefill from other sites' leading drains.
-func (v *versionDrain) lacksLocalSlots(isLeadingDrain bool) bool {
+// a round trip, so the leading drain stays unless it lacks slots, or that takes longer. Later ones wait,
+// because they would take prefill from other sites' leading drains.
+func (v *versionDrain) lacksLocalSlots(isLeadingDrain bool, estimate prefill.Estimate) bool {
 	if v.hasLeadingDrain {
-		return isLeadingDrain && v.localSlotCount < v.unstartedCount
+		queueDuration := estimate.MeanDelay * time.Duration(v.unstartedCount) / time.Duration(max(v.workerCount, 1))
+		return isLeadingDrain && (v.localSlotCount < v.unstartedCount || queueDuration > v.longestRoundTrip+migrationBacklog)
 	}
 	return v.spareSlotCount < 0
 }

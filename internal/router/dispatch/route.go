@@ -119,7 +119,8 @@ func (s *Stream) admit(now time.Time) (isAdmitted bool) {
 	switch minEpoch := core.Epoch(s.request.GetMinEpoch()); {
 	case errors.Is(err, lease.ErrPaused):
 		s.retry.pausedAt = now
-		s.services.scheduler.enqueue(s, &s.queueEntry, waitqueue.Position{Key: s.getCutoverQueue(), StartedAt: s.retry.budget.GetStartTime()})
+		position := waitqueue.Position{Key: s.getCutoverQueue(), StartedAt: s.retry.budget.GetStartTime(), PromptSize: openaiwire.GetPromptSize(s.request)}
+		s.services.scheduler.enqueue(s, &s.queueEntry, position)
 	case errors.Is(err, lease.ErrNoEpoch) && !s.retry.budget.HasExpired(now):
 		// The operator can learn of the first epoch before this router does.
 		s.waitInQueue(waitqueue.Key{Reason: waitqueue.FirstEpoch}, now)

@@ -45,14 +45,15 @@ func TestShortPromptsOvertakeOnlyToAWorkerThatPrefillLimits(t *testing.T) {
 
 func TestPausedRequestsStartWithTheShortestPrompt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.addEngine(8, digest1)
+		f.addWorker(8, digest1)
 		f.admissions.Store(core.SelectCohort(0), lease.ErrPaused)
-		long, short := f.startPrompt("", 5*testPromptSize, 10), f.startPrompt("", testPromptSize, 10)
+		for _, promptSize := range []int{3000, 1000, 2000} {
+			f.startPrompt("", promptSize, 10)
+		}
 		f.advanceTime(300 * time.Millisecond)
 		f.admissions.Clear()
-		f.advanceTime(time.Minute)
-		long.requireConsistent(10)
-		short.requireConsistent(10)
-		require.Less(t, short.firstTokenAt, long.firstTokenAt)
+		for _, expectedSize := range []int{1000, 2000, 3000} {
+			require.InDelta(t, expectedSize, len(f.receiveAttempt(queuePollInterval).request.GetBody()), 100)
+		}
 	})
 }
