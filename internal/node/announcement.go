@@ -28,11 +28,13 @@ func (n *Node) NewControlClient() *client.Client {
 
 // NotifyRecovery makes this node register again if the latest registry has its entry, which the control group may have lost. It does not block.
 func (n *Node) NotifyRecovery() {
+	n.contact.record(0)
 	n.lostRegistry.Store(n.registry.Load())
 	n.Recovering.Notify()
 }
 
 func (n *Node) serveAnnouncement(_ http.ResponseWriter, request *http.Request) {
+	n.contact.record(0)
 	if control := n.control.Load(); control != nil {
 		leader := transport.PeerFromContext(request.Context())
 		control.AddControl(core.Member{Name: leader.Name, Role: leader.Role, Site: leader.Site, Address: request.FormValue(addressParameter)})

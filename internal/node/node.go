@@ -58,6 +58,7 @@ type Node struct {
 	readiness       atomic.Pointer[func() error]
 	registry        atomic.Pointer[controlv1.Registry]
 	registryChanged wakeup.Signal
+	contact         *firstContact
 	// storedControls is the content of controlsFile at the start.
 	storedControls []core.Member
 	// lostRegistry is registry at the latest notification of Recovering.
@@ -104,6 +105,7 @@ func New(config Config, role core.Role, logOutput io.Writer) (*Node, error) {
 		Recovering:  wakeup.NewSignal(),
 
 		registryChanged: wakeup.NewSignal(),
+		contact:         newFirstContact(),
 	}
 	if err := node.loadControls(); err != nil {
 		return nil, err

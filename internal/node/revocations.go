@@ -24,6 +24,7 @@ func (n *Node) reportRevocations(ctx context.Context, revocations *controlv1.Acc
 }
 
 func (n *Node) serveRevocations(writer http.ResponseWriter, _ *http.Request) {
+	n.contact.record(0)
 	encoded, _ := proto.Marshal(n.Revocations.GetKnown()) // Only invalid UTF-8 fails, and the names were decoded before.
 	_, _ = writer.Write(encoded)
 }

@@ -79,14 +79,15 @@ func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) error {
 }
 
 // pollControl calls fetch whenever all routers were silent for routerSilenceLimit,
-// until ctx ends.
+// until ctx ends. After a poll without a result, it sleeps in waitBeforeRetry.
 func (d *desiredState) pollControl(
 	ctx context.Context,
 	getRouterSilence func() time.Duration,
 	fetch func(context.Context) (*controlv1.DesiredState, error),
+	waitBeforeRetry func(context.Context, time.Duration) error,
 ) {
-	for backoff.Sleep(ctx, backoff.Jitter(controlPollInterval)) == nil {
-		if getRouterSilence() < routerSilenceLimit {
+	for sleep := backoff.Sleep; sleep(ctx, backoff.Jitter(controlPollInterval)) == nil; {
+		if sleep = backoff.Sleep; getRouterSilence() < routerSilenceLimit {
 			continue
 		}
 		pollCtx, cancel := context.WithTimeout(ctx, controlPollTimeout)
@@ -98,6 +99,7 @@ func (d *desiredState) pollControl(
 			_ = d.mergeUpdate(received) // It logs the error.
 		} else if ctx.Err() == nil {
 			d.logger.Warn("no router is connected, and control returned no desired state", "error", err)
+			sleep = waitBeforeRetry
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
@@ -19,7 +20,7 @@ func TestControlIsPolledOnlyAfterRoutersAreSilent(t *testing.T) {
 		fetch := func(context.Context) (*controlv1.DesiredState, error) {
 			return &controlv1.DesiredState{LogIndex: 9}, nil
 		}
-		go desired.pollControl(t.Context(), newRouterSet().getSilence, fetch)
+		go desired.pollControl(t.Context(), newRouterSet().getSilence, fetch, backoff.Sleep)
 
 		time.Sleep(routerSilenceLimit - time.Millisecond)
 		require.Nil(t, desired.getLatest())

@@ -73,7 +73,7 @@ func Run(ctx context.Context, self *node.Node, config Config, dependencies Depen
 	group.Go(func() error { return versions.RunScrubLoop(serveCtx, config.ScrubInterval) })
 	group.Go(func() error { parts.reconciler.run(serveCtx); return nil })
 	group.Go(func() error {
-		parts.desired.pollControl(serveCtx, parts.routers.getSilence, control.PollDesiredState)
+		parts.desired.pollControl(serveCtx, parts.routers.getSilence, control.PollDesiredState, self.WaitBeforeRetry)
 		return nil
 	})
 

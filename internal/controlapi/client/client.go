@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,9 +23,11 @@ import (
 const (
 	// hedgeDelay is how long a call waits for the preferred control node before
 	// it also asks the others. It exceeds a wide-area round trip, a batch interval and a commit.
-	hedgeDelay     = time.Second
-	hedgeStepCount = 4
-	attemptTimeout = 5 * time.Second
+	hedgeDelay = time.Second
+	// occasionalHedgeDelay exceeds the nine round trips of a registration: two handshakes, the call, the probe of the address, the forwarding and a commit.
+	occasionalHedgeDelay = 3 * time.Second
+	hedgeStepCount       = 4
+	attemptTimeout       = 5 * time.Second
 	// retryTimeout bounds a call with all its retries. It covers several elections.
 	retryTimeout = 30 * time.Second
 	// forwardingPeriod is how long calls go through a follower after the leader did not respond.
@@ -42,10 +45,12 @@ type Client struct {
 	GetEpochRecord func() *controlv1.EpochRecord
 	// OnRecovery, if set before the first call, is called whenever a watch finds the group in recovery, or with a state that may lack earlier entries. It must not block.
 	OnRecovery func()
-	// Retry spaces the attempts of a call while the group is unavailable. It may be changed before the first call.
-	Retry backoff.Backoff
-	// HedgeDelay is hedgeDelay unless it is changed before the first call.
-	HedgeDelay time.Duration
+
+	// retry spaces the attempts of a call while the group is unavailable.
+	retry backoff.Backoff
+	wait  RetryWait
+	// isOccasional is true for the result of NewOccasional.
+	isOccasional bool
 
 	dialer       *transport.Dialer
 	controlAdded wakeup.Signal
@@ -66,9 +71,31 @@ type Client struct {
 // GetDesiredState replace them with the registered control nodes.
 func New(dialer *transport.Dialer, controls []core.Member) *Client {
 	return &Client{
-		Retry: backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond}, HedgeDelay: hedgeDelay,
+		retry:  backoff.Backoff{Min: 50 * time.Millisecond, Max: 250 * time.Millisecond},
+		wait:   func(ctx context.Context, _, delay time.Duration) error { return backoff.Sleep(ctx, delay) },
 		dialer: dialer, controlAdded: wakeup.NewSignal(), configured: controls, controls: controls, pendingRenewalCounts: map[string]int{},
 	}
+}
+
+// RetryWait sleeps for about delay, or longer, after an attempt that failed within attemptDuration. It returns ctx's error.
+type RetryWait func(ctx context.Context, attemptDuration, delay time.Duration) error
+
+// NewOccasional returns a Client for a call that thousands of nodes make at once, each without a connection. It begins at a random
+// control node, retries slowly, and tries the next node only in its next attempt if one answers that it has no leader.
+func NewOccasional(dialer *transport.Dialer, controls []core.Member, wait RetryWait) *Client {
+	client := New(dialer, controls)
+	client.retry, client.wait, client.isOccasional = backoff.Backoff{Min: time.Second, Max: 2 * time.Second}, wait, true
+	if len(controls) > 0 {
+		client.preferred = controls[rand.IntN(len(controls))].Name
+	}
+	return client
+}
+
+func (c *Client) getHedgeDelay() time.Duration {
+	if c.isOccasional {
+		return occasionalHedgeDelay
+	}
+	return hedgeDelay
 }
 
 // Dialer returns the client's dialer, for calls to other nodes with the same credential.
@@ -142,7 +169,7 @@ func callHedged[Response any](ctx context.Context, client *Client, serverWait, t
 	go func() {
 		// A pause of this process ends only one step, and so does not make the preferred node look slow.
 		for range hedgeStepCount {
-			_ = backoff.Sleep(hedge, (serverWait+client.HedgeDelay)/hedgeStepCount)
+			_ = backoff.Sleep(hedge, (serverWait+client.getHedgeDelay())/hedgeStepCount)
 		}
 		startHedge()
 	}()
@@ -182,6 +209,10 @@ func callHedged[Response any](ctx context.Context, client *Client, serverWait, t
 			return nil, rejection
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", outcome.control, outcome.err))
+		if client.isOccasional && outcome.control == preferred && hedge.Err() == nil && connect.IsWireError(outcome.err) {
+			client.SetPreferred(controls[(preferredIndex+1)%len(controls)].Name)
+			break
+		}
 		startHedge()
 	}
 	return nil, errors.Join(failures...)
@@ -189,13 +220,14 @@ func callHedged[Response any](ctx context.Context, client *Client, serverWait, t
 
 // callWithRetry repeats callHedged while the group is unavailable, for up to retryTimeout.
 func callWithRetry[Response any](ctx context.Context, client *Client, serverWait time.Duration, call unaryCall[Response]) (*Response, error) {
-	retry := client.Retry
+	retry := client.retry
 	for start := time.Now(); ; {
+		attemptStart := time.Now()
 		response, err := callHedged(ctx, client, serverWait, attemptTimeout, call)
 		if !errors.Is(err, ErrUnavailable) || time.Since(start) >= retryTimeout {
 			return response, err
 		}
-		if waitErr := retry.Wait(ctx); waitErr != nil {
+		if waitErr := client.wait(ctx, time.Since(attemptStart), retry.Next()); waitErr != nil {
 			return nil, errors.Join(err, waitErr)
 		}
 	}

@@ -19,6 +19,9 @@ import (
 	"github.com/gulmora/gulmora/internal/gen/controlv1/controlv1connect"
 )
 
+// pollRetryDelay gives a poll one more attempt at a control node that refuses. Each of thousands of workers polls every node of a group that is starting.
+const pollRetryDelay = 3 * time.Second
+
 // WatchDesiredState calls onChange with each desired state that is newer or from another
 // history, such as that of a new fleet, until ctx ends. It then returns nil. Each state has its registry.
 func (c *Client) WatchDesiredState(ctx context.Context, onChange func(*controlv1.DesiredState)) error {
@@ -92,6 +95,10 @@ func (c *Client) watchControls(ctx context.Context, answerSpacing time.Duration,
 	updates := make(chan *controlv1.WatchResponse)
 	cancelStreams := map[core.Member]context.CancelFunc{}
 	var latest *controlv1.DesiredState
+	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
+	if answerSpacing > 0 {
+		retry = backoff.Backoff{Min: pollRetryDelay, Max: pollRetryDelay}
+	}
 	for {
 		controls, _ := c.listControls()
 		for control, cancelStream := range cancelStreams {
@@ -104,7 +111,7 @@ func (c *Client) watchControls(ctx context.Context, answerSpacing time.Duration,
 			if control := controls[index]; cancelStreams[control] == nil {
 				streamContext, cancelStream := context.WithCancel(ctx)
 				cancelStreams[control] = cancelStream
-				streams.Go(func() { c.watchControl(streamContext, control, time.Duration(turn)*answerSpacing, updates) })
+				streams.Go(func() { c.watchControl(streamContext, control, time.Duration(turn)*answerSpacing, retry, updates) })
 			}
 		}
 		select {
@@ -127,9 +134,8 @@ func (c *Client) watchControls(ctx context.Context, answerSpacing time.Duration,
 }
 
 // watchControl sends control's messages, registry included, to updates. It reconnects until ctx ends.
-func (c *Client) watchControl(ctx context.Context, control core.Member, answerDelay time.Duration, updates chan<- *controlv1.WatchResponse) {
+func (c *Client) watchControl(ctx context.Context, control core.Member, answerDelay time.Duration, retry backoff.Backoff, updates chan<- *controlv1.WatchResponse) {
 	service := controlv1connect.NewNodeServiceClient(c.dialer.HTTPClient(control))
-	retry := backoff.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
 	for ; ctx.Err() == nil; _ = retry.Wait(ctx) {
 		// Each stream begins with a registry, because the node may have returned with another history.
 		var registry *controlv1.Registry
