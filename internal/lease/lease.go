@@ -21,6 +21,8 @@ var (
 	ErrPaused = errors.New("admission is paused for a cutover")
 	// ErrPauseTimeout replaces ErrPaused if no leader ends an early activation in time, and the router cannot be extended.
 	ErrPauseTimeout = errors.New("the router released its epoch for a cutover, and has no reply from the control group")
+	// ErrWithdrawn ends the hold of a response for which Lease.IsWithdrawn is true.
+	ErrWithdrawn = errors.New("the early activation of the response's epoch has ended without it")
 	// ErrUnsealed replaces a held admission if nobody can tell in time when the epoch becomes visible.
 	ErrUnsealed = errors.New("a cutover is committed, but neither this router nor the control group reaches a majority of the witnesses")
 )
@@ -90,7 +92,8 @@ func getWaveID(desired *controlv1.DesiredState) waveID {
 	return waveID{desired.GetEpoch(), desired.GetWaveIndex()}
 }
 
-// Admit returns the epoch for a request of cohort that has been read completely.
+// Admit returns the epoch for a request of cohort that has been read completely. The ErrPaused of an early activation comes with the
+// held admission at the next epoch. The caller may start the request with it, but must start it again if IsWithdrawn.
 func (l *Lease) Admit(now clock.Reading, cohort core.Cohort) (Admission, error) {
 	switch {
 	case l.GetRemaining(now) == 0:
@@ -113,8 +116,16 @@ func (l *Lease) Admit(now clock.Reading, cohort core.Cohort) (Admission, error) 
 	case l.pause.Duration > 0 && l.pause.HasPassed(now):
 		return Admission{}, ErrPauseTimeout
 	default:
-		return Admission{}, ErrPaused
+		admission := l.current
+		admission.IsHeld = true
+		return admission, ErrPaused
 	}
+}
+
+// IsWithdrawn reports whether the pause in which a request of cohort was started at epoch has ended without an activation.
+func (l *Lease) IsWithdrawn(now clock.Reading, cohort core.Cohort, epoch core.Epoch) bool {
+	admission, err := l.Admit(now, cohort)
+	return err == nil && admission.Epoch < epoch || errors.Is(err, ErrPauseTimeout)
 }
 
 // ListAdmissions returns one result of Admit for each version that admits

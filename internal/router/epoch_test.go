@@ -164,7 +164,7 @@ func TestEarlyActivationQueuesRequestsUntilItsOutcome(t *testing.T) {
 	for outcome, epoch := range map[controlv1.CutoverPhase]string{phaseActive: "2", phaseCanceled: "1"} {
 		t.Run(outcome.String(), func(t *testing.T) {
 			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
-				fleet.addWorker("east", 8).SetVersions(stateReady, "v1", "v2")
+				worker := fleet.addWorker("east", 8)
 				east := fleet.addRouter("east", limitQueueToOne)
 				fleet.commitSecondEpoch(phaseReleasing, nil, east)
 				queued := []<-chan *testResponse{east.startChat(streamedChat), east.startChat(streamedChat), east.startChat(unstreamedChat)}
@@ -173,12 +173,51 @@ func TestEarlyActivationQueuesRequestsUntilItsOutcome(t *testing.T) {
 				require.Equal(t, http.StatusOK, east.getStatus("/readyz"))
 
 				fleet.serveStreams(sendGreeting)
-				fleet.setPhase(outcome)
+				fleet.updateControl(func(state routertest.ControlState) { state.Desired.Phase = outcome }, east)
+				worker.SetVersions(stateReady, "v1", "v2")
 				for _, pending := range queued {
 					response := receiveValue(t, pending)
 					response.requireLabel(epoch, "v"+epoch, "east")
 					response.requireGreeting()
 				}
+			})
+		})
+	}
+}
+
+func TestRequestThatStartsDuringAnEarlyActivationIsHeldUntilItsOutcome(t *testing.T) {
+	for outcome, epoch := range map[controlv1.CutoverPhase]string{phaseActive: "2", phaseCanceled: "1"} {
+		t.Run(outcome.String(), func(t *testing.T) {
+			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
+				fleet.addWorker("east", 8).SetVersions(stateReady, "v1", "v2")
+				east := fleet.addRouter("east", limitQueueToOne)
+				ttl := durationpb.New(routertest.LeaseTTL)
+				fleet.commitSecondEpoch(phaseReleasing, &controlv1.Grant{Expiry: ttl, NotBefore: ttl}, east)
+				var held []<-chan *testResponse
+				for _, body := range []string{streamedChat, unstreamedChat} {
+					held = append(held, east.startChat(body))
+					sendGreeting(fleet.receiveStream())
+				}
+				held = append(held, east.startChat(streamedChat))
+				partial := fleet.receiveStream()
+				requireAssignment(t, partial, 2, "v2", 0)
+				partial.SendTokens("hello ")
+				requireNoValue(t, held[0])
+				require.Empty(t, held[1])
+				require.Empty(t, held[2])
+
+				fleet.serveStreams(sendGreeting)
+				fleet.setPhase(outcome)
+				if outcome == phaseActive {
+					partial.SendTokens("world")
+					partial.Finish()
+				}
+				for _, pending := range held {
+					response := receiveValue(t, pending)
+					response.requireLabel(epoch, "v"+epoch, "east")
+					response.requireGreeting()
+				}
+				require.Equal(t, map[string]int{"1": 6, "2": 3}[epoch], east.readMetric("attempts_total"))
 			})
 		})
 	}

@@ -17,7 +17,8 @@
 // admits at the old epoch until its earliest estimate of the fence, and holds the new epoch's first bytes until its
 // latest one.
 //
-// An early activation asks all routers to queue new requests, and activates the wave once all have acknowledged.
+// An early activation asks all routers to queue new requests, and activates the wave once all have acknowledged. Meanwhile
+// a router starts those for which its site has a slot of the new version, and holds their responses.
 //
 //   - After Config.EarlyReleaseTimeout the routers resume the old epoch. A wave has three attempts, and an
 //     acknowledgement counts only for the attempt that it names. A retry needs every router's confirmation of the

@@ -122,10 +122,12 @@ func (c *checker) checkAdmission(admitter *router, cohort core.Cohort) (admissio
 		return admission, false
 	}
 	admission, err := admitter.holder.GetLease().Admit(admitter.Now(), cohort)
-	if err == nil && admission.Epoch < c.cohortEpochs[cohort] {
+	// A router starts requests during an early activation, and holds their responses.
+	isAdmitted = err == nil || admission.IsHeld
+	if isAdmitted && admission.Epoch < c.cohortEpochs[cohort] {
 		reportViolation(InvariantEpochOrder, "%s admits epoch %d after a client of cohort %d saw epoch %d", admitter.Name, admission.Epoch, cohort, c.cohortEpochs[cohort])
 	}
-	return admission, err == nil
+	return admission, isAdmitted
 }
 
 func (c *checker) checkFirstByte(sender *router, cohort core.Cohort, admission lease.Admission) {

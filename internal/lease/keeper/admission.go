@@ -61,13 +61,16 @@ func (k *Keeper) ListAdmissions() ([]lease.Admission, error) {
 }
 
 // WaitUntilVisible returns nil once a client may see a response that was admitted at epoch.
-// It returns lease.ErrUnsealed if that time stays unknown.
+// It returns lease.ErrUnsealed if that time stays unknown, and lease.ErrWithdrawn if the request must be admitted again.
 func (k *Keeper) WaitUntilVisible(ctx context.Context, cohort core.Cohort, epoch core.Epoch) error {
 	for {
 		published, now := k.published.Load(), k.node.Clock.Now()
 		holdDuration, timeout := published.GetHoldDuration(now, cohort, epoch), published.GetUnsealedTimeout(now)
 		if holdDuration == 0 {
 			return nil
+		}
+		if published.discountStarvation().IsWithdrawn(now, cohort, epoch) {
+			return lease.ErrWithdrawn
 		}
 		if timeout == 0 {
 			return lease.ErrUnsealed

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
 	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
@@ -22,7 +23,7 @@ const trialWaitTimeout = 30 * time.Second
 // retryState is the state of a stream's search for an upstream that serves it. A token resets it.
 type retryState struct {
 	budget retry.Budget
-	// pausedAt is when admission was last found paused.
+	// pausedAt is when admission was found paused, or zero if the latest admission was not.
 	pausedAt time.Time
 	// excluded is the upstreams that were tried since the stream last waited.
 	excluded        []*upstream
@@ -70,6 +71,8 @@ func (s *Stream) route() {
 		return
 	case s.retry.engineError != nil && s.retry.engineError.end.GetStatus() != 0:
 		s.forwardEngineError(s.retry.engineError)
+	case s.isPaused():
+		s.waitForActivation()
 	case s.isFromPeer && s.retry.ingressWait == 0:
 		// The ingress router has other sites to try, and its own queue.
 		s.fail(failureNoCapacity)
@@ -108,19 +111,25 @@ func (s *Stream) getSlotTimeout(now time.Time) time.Duration {
 // admit labels a stream that is not pinned. If it returns false, it has queued or
 // failed the stream.
 func (s *Stream) admit(now time.Time) (isAdmitted bool) {
+	if s.isPaused() {
+		// The lease bounds a pause, which therefore costs no budget.
+		s.retry.budget.Postpone(now.Sub(s.retry.pausedAt))
+		s.retry.pausedAt = time.Time{}
+	}
 	if s.response.isPinned() {
 		return true
 	}
-	if s.queueEntry.IsQueuedFor(s.getCutoverQueue()) {
-		// The lease bounds a pause, which therefore costs no budget.
-		s.retry.budget.Postpone(now.Sub(s.retry.pausedAt))
-	}
 	admission, err := s.services.lease.Admit(s.getCohort())
-	switch minEpoch := core.Epoch(s.request.GetMinEpoch()); {
-	case errors.Is(err, lease.ErrPaused):
-		s.retry.pausedAt = now
-		position := waitqueue.Position{Key: s.getCutoverQueue(), StartedAt: s.retry.budget.GetStartTime(), PromptSize: openaiwire.GetPromptSize(s.request)}
-		s.services.scheduler.enqueue(s, &s.queueEntry, position)
+	minEpoch := core.Epoch(s.request.GetMinEpoch())
+	if errors.Is(err, lease.ErrPaused) {
+		// A request that starts now has its first token at the activation, and uses the new version's workers half a second sooner.
+		if s.retry.pausedAt = now; !admission.IsHeld || admission.Epoch < minEpoch {
+			s.waitForActivation()
+			return false
+		}
+		err = nil
+	}
+	switch {
 	case errors.Is(err, lease.ErrNoEpoch) && !s.retry.budget.HasExpired(now):
 		// The operator can learn of the first epoch before this router does.
 		s.waitInQueue(waitqueue.Key{Reason: waitqueue.FirstEpoch}, now)
@@ -135,6 +144,23 @@ func (s *Stream) admit(now time.Time) (isAdmitted bool) {
 		return true
 	}
 	return false
+}
+
+func (s *Stream) isPaused() bool { return !s.retry.pausedAt.IsZero() }
+
+func (s *Stream) waitForActivation() {
+	s.loadEntry.SetVersion(core.Digest{})
+	position := waitqueue.Position{Key: s.getCutoverQueue(), StartedAt: s.retry.budget.GetStartTime(), PromptSize: openaiwire.GetPromptSize(s.request)}
+	s.services.scheduler.enqueue(s, &s.queueEntry, position)
+}
+
+// restartWithdrawn discards the held response of an attempt that began during a pause, and admits the stream again.
+func (s *Stream) restartWithdrawn() {
+	s.attempt.sample.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
+	s.attempt.cancel()
+	s.response.discardHold()
+	s.state, s.firstTokenAt, s.retry = stateRouting, time.Time{}, retryState{}
+	s.route()
 }
 
 func convertLeaseError(err error) *Failure {
@@ -267,6 +293,9 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	case s.queueEntry.IsQueued() || len(s.retry.excluded) > 0:
 		// A refusal must come back before the deadline, except from the first attempt.
 		request.maxRoundTrip = s.retry.budget.GetDeadline().Sub(now)
+	}
+	if s.isPaused() {
+		request.mayUsePeer, request.mayUseRelay = false, false // A peer may not know of the pause yet.
 	}
 	if s.retry.isPeerMigration {
 		request.isPeerMigration = true

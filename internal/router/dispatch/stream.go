@@ -3,11 +3,13 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/gen/workerv1"
+	"github.com/gulmora/gulmora/internal/lease"
 	"github.com/gulmora/gulmora/internal/net/openaiwire"
 	"github.com/gulmora/gulmora/internal/router/loadmeter"
 	"github.com/gulmora/gulmora/internal/router/prefill"
@@ -138,6 +140,10 @@ func (s *Stream) releaseHold(ctx context.Context, cohort core.Cohort, epoch core
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ctx.Err() != nil {
+		return
+	}
+	if errors.Is(err, lease.ErrWithdrawn) {
+		s.restartWithdrawn()
 		return
 	}
 	if err != nil {
