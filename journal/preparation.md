@@ -77,7 +77,8 @@ Three seeds each. No request was refused. The delay is the longest time to a fir
 | 65% | 17 s | 646-653 s | 22.8-23.0 s | 11.2 s |
 | 80% | 17 s | 1,167-1,316 s | 22.6-22.9 s | 20.6 s |
 
-The last row is at the limit of the routers' queue, and its prediction was too low. At 90%, two seeds took 2,441-2,647 s, and stalled with a 17 s sleep.
+The last row is at the limit of the routers' queue, and its prediction was too low. The wave finds 8 of the 38 workers that it needs awake, and the other 30 switch for 22 s at once, which alone is a wait of 17.4 s.
+Switching 19 before the commit would divide the shortage between the versions, for about 12 s (calculated, not built). A better prediction alone would only turn the rollout into a stall. At 90%, two seeds took 2,441-2,647 s, and stalled with a 17 s sleep.
 
 `TestMeasurePreparationFaults`, one seed and four instants for each fault at 65%, refused nothing:
 

@@ -37,3 +37,13 @@ The third was built, because it changes only the worker's state machine. The eng
 ## Measurements
 
 In virtual time, with a 20 s start, a 5 s wake and a 4 s swap, the return takes 5 s, and 9 s after two releases (`internal/worker/standby_test.go`).
+
+The first 45 s of `full-fleets/waves-at-90-with-sleep` raise the load of 12 workers from 0 to 90%. They ran as real processes with simulated engine delays, on three cores of an overloaded machine:
+
+| | Dismissal, after the load began | Serving again | Refused |
+| --- | --- | --- | --- |
+| No sleep, one run | 25.3 s | A start of 20 s later | 0; earlier runs refused 5 and 22 |
+| The standby alone, one run | 24.7 s | 4.2 s later | 4 |
+| Also the anticipated rise, three runs | 14-17 s | 4.2-4.3 s later | 0 |
+
+The second run refused 27 more requests 22 s after the return, while the load generator itself was 0.7 s late. The whole case was not repeated after the last change.

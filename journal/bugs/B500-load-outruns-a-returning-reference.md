@@ -1,12 +1,12 @@
 # B500: A fast rise of the load outruns the return of a reference worker
 
-- **Status:** open
+- **Status:** partly fixed
 - **Found by:** `scenarios/cutover/full-fleets.yaml`, case `waves-at-90`
-- **Tests:** `TestLoadThatFitsTheFleetHasAllItsWorkersAtOnce` in `internal/control/swapcheck` (expected failure)
+- **Tests:** `TestReturnOfAReferenceWorkerToService` in `internal/worker`; `TestReferenceReturnsAheadOfARisingLoad` and the expected failure `TestLoadThatFitsTheFleetHasAllItsWorkersAtOnce` in `internal/control/swapcheck`
 - **Changelog:** none
 - **Upgrade step:** none
 - **Cost:** none
-- **Known issue:** If the load of a fleet of 10-30 workers rises to about 90% within one engine start, a few requests can be refused until its reference engine's worker serves again.
+- **Known issue:** If the load of a fleet of 10-30 workers that cannot sleep rises to about 90% within one engine start, a few requests can be refused until its reference engine's worker serves again.
 
 ## Symptom
 
@@ -18,7 +18,8 @@ One worker had become a reference while the fleet was idle, so the others were 9
 
 ## Fix
 
-The worker now returns 22 s after the load begins, instead of about 60 s, but its engine must then start. The rest needs a reference that sleeps beside a serving engine.
+The worker is now dismissed about 15 s after the load begins, instead of about 60 s. An engine that can sleep has waited as the [standby](../reference-standby.md), and serves 4 s later. Any other must start,
+so that fleet chooses between a reference and its last 8% of slots.
 
 Treating that start as a planned shortage, with the rollout's queue timeout, was built for the worker's site and removed. The other sites refused too, and a true overload looks the same
 at that instant: its requests would wait for 20 s instead of being refused at once.

@@ -190,7 +190,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B294](B294-site-added-again-skips-checks.md) | A site that is removed and added again serves the version without its checks | fixed |
 | [B295](B295-urgent-start-ends-a-paused-bake.md) | `rollout start --urgent` ends a paused bake | fixed |
 | [B296](B296-queued-rollout-cannot-be-paused.md) | A queued rollout cannot be paused during the last wave of the one before it | fixed |
-| [B500](B500-load-outruns-a-returning-reference.md) | A fast rise of the load outruns the return of a reference worker | open |
+| [B500](B500-load-outruns-a-returning-reference.md) | A fast rise of the load outruns the return of a reference worker | partly fixed |
 
 ## Swaps
 

@@ -26,3 +26,9 @@ matrix:
       model: {swap_delay: 15s}
       traffic: {rate: 32.3, client_ids: {fraction: 1}}
       timeline: [{name: upgrade, expect: {deadline: 400s}}]
+    # The rising load needs the reference's worker back, whose engine only has to wake.
+    - name: waves-at-90-with-sleep
+      topology: {site_count: 3, workers: 4, settings: {worker: {engine: {fake: {prefill_rate: 10400}}}}}
+      model: {swap_delay: 15s, sleep_delay: 4s, wake_delay: 4s}
+      traffic: {rate: 32.3, client_ids: {fraction: 1}}
+      timeline: [{name: upgrade, expect: {deadline: 400s}}]

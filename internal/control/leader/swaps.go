@@ -82,6 +82,7 @@ func (l *leader) measureSwapFleet(now clock.Instant) swapcheck.Fleet {
 		}
 	}
 	fleet.StreamCount, fleet.SlackShare = max(l.demand.SumDemand(core.GetAllCohorts()).GetStreamCount(), occupiedSlots), l.config.CapacitySlack
+	fleet.RiseShare = l.demand.SumDemand(core.GetAllCohorts()).GetRiseShare()
 	fleet.RegionalStreamCounts = map[core.RegionName]float64{}
 	for region, demand := range l.demand.regions {
 		fleet.RegionalStreamCounts[region] = demand.getStreamCount()

@@ -86,6 +86,9 @@ func (d Demand) getMeanCount() float64 {
 	return max(d.Smoothed, d.Current-riseDeviationCount*math.Sqrt(d.Current))
 }
 
+// GetRiseShare returns the part of the current demand by which it has risen above its mean, without the noise of random arrivals.
+func (d Demand) GetRiseShare() float64 { return (d.getMeanCount() - d.Smoothed) / max(d.Current, 1) }
+
 func (a allocator) newPreparer() *preparer {
 	demand, totalSlots := a.SumDemand(a.remaining).getMeanCount(), a.sumSlots(matchAll)
 	// A shortage after the cutover lasts as long as a start, however many workers wake in seconds.

@@ -26,6 +26,8 @@ type Fleet struct {
 	Workers []Worker
 	// StreamCount is the load, and SlackShare the share by which the slots should exceed it.
 	StreamCount, SlackShare float64
+	// RiseShare is the part of StreamCount that it has gained in about the last 15 s.
+	RiseShare float64
 	// RegionalStreamCounts has the part of the load that cannot leave each region.
 	RegionalStreamCounts map[core.RegionName]float64
 	// IsRollingOut means that a rollout or a rollback is in progress.

@@ -370,6 +370,16 @@ func TestReferenceReturnsAtOnceToAFleetThatIsAboutToQueue(t *testing.T) {
 	require.Len(t, s.listReferences(), 1)
 }
 
+func TestReferenceReturnsAheadOfARisingLoad(t *testing.T) {
+	s := newSettledSimulation(t, 12, nil)
+	s.streamCount = 850
+	s.runFor(10 * time.Second)
+	require.Len(t, s.listReferences(), 1)
+	s.riseShare = 0.5
+	s.runFor(5 * time.Second)
+	require.Empty(t, s.listReferences())
+}
+
 func TestLoadThatFitsTheFleetHasAllItsWorkersAtOnce(t *testing.T) {
 	const workerCount = 12
 	s := newSettledSimulation(t, workerCount, nil)

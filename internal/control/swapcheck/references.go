@@ -24,6 +24,8 @@ const (
 	overloadTimeout = 30 * time.Second
 	// Outside a cutover, saturationTimeout applies while saturatedDeviationCount standard deviations of random arrivals do not fit.
 	saturationTimeout, saturatedDeviationCount = 3 * time.Second, 2
+	// furtherRiseRatio of the load's recent rise is expected during saturationTimeout and the wake of the returning worker's engine.
+	furtherRiseRatio = 0.5
 	// reselectionDelay follows a return to service, so that a load near the limit does not restart engines all the time.
 	reselectionDelay = 10 * time.Minute
 	// absenceTimeout is how long a reference worker may be unreachable before another replaces it.
@@ -142,7 +144,8 @@ func (j *Job) isOverloaded(fleet Fleet, region core.RegionName) bool {
 		return j.overload.renew(overloadKey{region, timeout}, j.now) >= timeout
 	}
 	slots := fleet.sumServingSlots()
-	isSaturated := !fleet.IsRollingOut && !fleet.HasCutoverQueue && slots < fleet.StreamCount+saturatedDeviationCount*math.Sqrt(fleet.StreamCount)
+	projectedCount := fleet.StreamCount * (1 + furtherRiseRatio*fleet.RiseShare)
+	isSaturated := !fleet.IsRollingOut && !fleet.HasCutoverQueue && slots < projectedCount+saturatedDeviationCount*math.Sqrt(projectedCount)
 	neededSlots := max((1+fleet.SlackShare)*fleet.StreamCount, 1)
 	if region != "" { // One worker can be much of a region, whose cutover has no other slots.
 		neededSlots += saturatedDeviationCount * math.Sqrt(fleet.StreamCount)

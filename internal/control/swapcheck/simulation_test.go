@@ -71,6 +71,7 @@ type simulation struct {
 	getLogprobError func(loadEvent) float32
 	streamCount     float64
 	hasCutoverQueue bool
+	riseShare       float64
 	// regionalStreamCounts is keyed by the site, each of which is a region.
 	regionalStreamCounts map[core.RegionName]float64
 	updateCount          int
@@ -173,6 +174,7 @@ func (s *simulation) settle() {
 
 func (s *simulation) measureFleet() swapcheck.Fleet {
 	fleet := swapcheck.Fleet{Desired: s.desired, StreamCount: s.streamCount, SlackShare: 0.15, IsRollingOut: s.desired.GetTarget() != nil}
+	fleet.RiseShare = s.riseShare
 	fleet.HasCutoverQueue, fleet.RegionalStreamCounts = s.hasCutoverQueue, s.regionalStreamCounts
 	for _, worker := range s.workers {
 		if member := controlapi.FindMember(s.desired.GetRegistry(), worker.name); !worker.isDown && worker.report != nil {
