@@ -49,6 +49,7 @@ The pages that they cite are those of that time.
 - [ejection](ejection.md): Ejecting only the workers whose load does not explain their speed.
 - [slot-claims](slot-claims.md): Giving each freed slot to one of a site's routers, and draining beside a router that lags.
 - [prefix-index](prefix-index.md): Placing requests by a shared prefix index and prefill backlog, and counting load in tokens.
+- [regions](regions.md): Keeping a key's requests in one region, and planning each region as a fleet of its own.
 - [mesh-and-start](mesh-and-start.md): Two peers in each site, and a fleet that starts at once.
 
 ## CPU cost of a request

@@ -50,4 +50,4 @@ One run each, with emulated round trips of 80-250 ms, on 3 shared cores. No requ
 
 ## Not done
 
-Sites have no regions yet. Once they do, `explainRefusedWithdrawal` and `areSitesNeeded` must compare load and slots in each region.
+[regions](regions.md) added the same comparison of load and slots in each region.

@@ -33,7 +33,11 @@ func (f *fleet) createRegionalKeys() {
 func TestRollbackAt65PercentRefusesNoRegionalRequest(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) {
-		result := startFleet(t, nodes, newRegionalOptions()).measureRollback(time.Minute)
+		options := fleetOptions{
+			siteCount: 3, workerCount: 3, routerCount: 1, slotCount: 20, controlCount: 1, regions: []core.RegionName{"eu", "eu", "us"},
+			tokenInterval: 200 * time.Millisecond, prefillRate: 30_000, requestRate: 29, meanOutputTokenCount: 20,
+		}
+		result := startFleet(t, nodes, options).measureRollback(time.Minute)
 		require.Empty(t, result.errors)
 	})
 }

@@ -171,3 +171,14 @@ func TestOnlyWorkerOfARegionSwapsAfterTheWave(t *testing.T) {
 	fleet.updateLoad()
 	require.True(t, slices.Contains(fleet.listAssigned(), 0))
 }
+
+func TestOldStreamsOfARegionKeepASecondWorkerThere(t *testing.T) {
+	fleet := regionalFleet{testFleet: newTestFleet(3, 5, 100, swapTime).withMovedShare(1), regionalUtilizations: []float64{0.2, 0.2, 0.2}}
+	fleet.withIncoming(3*3, statesReady, 0)
+	fleet.updateLoad()
+	for index := range fleet.Sites {
+		fleet.Sites[index].StreamCounts[Outgoing], fleet.Sites[index].RegionalStreamCounts[Outgoing] = 10, 10
+	}
+	fleet.Workers = fleet.computePlan().Workers
+	require.Equal(t, []float64{200, 200, 200}, fleet.sumSlotsBySite(matchReady(Outgoing)))
+}

@@ -8,12 +8,25 @@ import (
 // keepReserve keeps a version without cohorts loaded on enough workers for its open
 // streams to resume after the loss of any one site or worker. It uses only slots that
 // Incoming does not need for the whole load and the queue, so it delays no wave.
+// Regional streams resume only in their region, so each region keeps its own first.
 func (a allocator) keepReserve(role Role) {
+	for _, region := range a.regions {
+		region.loadAssignments(a.planner).retainWorkers(role, min(region.getReserveLimit(), a.getReserveLimit()))
+		region.storeAssignments(a.planner)
+	}
+	a.retainWorkers(role, a.getReserveLimit())
+}
+
+func (p *planner) getReserveLimit() (slots float64) {
+	return p.sumSlots(matchPlanned(Incoming)) - p.margin.getSlots(p.totalStreams) - p.QueuedCount
+}
+
+// retainWorkers is keepReserve for up to spareSlots.
+func (a allocator) retainWorkers(role Role, spareSlots float64) {
 	streamCount := a.countStreams(role)
 	if streamCount == 0 || !a.Cohorts[role].IsEmpty() {
 		return
 	}
-	spareSlots := a.sumSlots(matchPlanned(Incoming)) - a.margin.getSlots(a.totalStreams) - a.QueuedCount
 	totalSlots := a.sumSlotsBySite(matchAll)
 	for {
 		plannedSlots, siteSlots := a.sumSlots(matchPlanned(role)), a.sumSlotsBySite(matchPlanned(role))
