@@ -232,3 +232,20 @@ func TestQuarantineOfARegionalRequestStaysInItsRegion(t *testing.T) {
 		}
 	})
 }
+
+func TestMeshReachesTheOnlyRouterOfASiteThatHasTheRegion(t *testing.T) {
+	runWithRegions(t, func(_ *testing.T, fleet regionalFleet) {
+		fleet.addWorker("berlin", 8)
+		fleet.addRouter("berlin")
+		fleet.regions["berlin"] = ""
+		var ingresses []*testRouter
+		for range 4 {
+			fleet.addRouter("berlin")
+			ingresses = append(ingresses, fleet.addRouter("paris"))
+		}
+		time.Sleep(peerConnectionDelay)
+		for _, ingress := range ingresses {
+			fleet.openStreamAt(ingress, "berlin", fleet.regional...)
+		}
+	})
+}

@@ -69,8 +69,8 @@ func (c *connector) listNeededLinks() map[linkKey]bool {
 	}
 	c.scheduler.mutex.Lock()
 	defer c.scheduler.mutex.Unlock()
-	peers := c.scheduler.peers.selection.selectPeers(registry, core.Member{Name: c.name, Site: c.site}, time.Now())
-	c.scheduler.peers.addLinks(keys, peers, controlapi.ListMembers(registry, core.RoleRouter))
+	peers := c.scheduler.peers.selection.selectPeers(registry, core.Member{Name: c.name, Site: c.site, Region: c.scheduler.region.getRegion()}, time.Now())
+	c.scheduler.peers.addLinks(keys, peers, listRouters(registry))
 	return keys
 }
 

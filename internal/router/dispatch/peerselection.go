@@ -34,11 +34,25 @@ type selectedPeer struct {
 	unusableAt time.Time
 }
 
-// selectPeers returns spill.ListPeers for the router self, and forgets every other peer.
+// listRouters omits each one's region, whose registration must not close a link.
+func listRouters(registry *controlv1.Registry) []core.Member {
+	routers := controlapi.ListMembers(registry, core.RoleRouter)
+	for index := range routers {
+		routers[index].Region = ""
+	}
+	return routers
+}
+
+// selectPeers returns spill.ListPeers for the router self, and forgets every other peer. In a site of
+// self's region, a router that lacks the region does not count, because it takes no regional request.
 func (s *peerSelection) selectPeers(registry *controlv1.Registry, self core.Member, now time.Time) []core.Member {
-	peers := spill.ListPeers(controlapi.ListMembers(registry, core.RoleRouter), self.Name, self.Site, func(router core.Member) bool {
-		known := s.selected[router]
-		return (known == nil || !known.isReplaced) && !controlapi.IsDrained(registry, controlapi.FindMember(registry, router.Name))
+	isInRegion := map[core.SiteName]bool{}
+	for _, router := range controlapi.ListMembers(registry, core.RoleRouter) {
+		isInRegion[router.Site] = isInRegion[router.Site] || self.Region != "" && router.Region == self.Region
+	}
+	peers := spill.ListPeers(listRouters(registry), self.Name, self.Site, func(router core.Member) bool {
+		known, entry := s.selected[router], controlapi.FindMember(registry, router.Name)
+		return (known == nil || !known.isReplaced) && !controlapi.IsDrained(registry, entry) && (!isInRegion[router.Site] || controlapi.HasRegion(entry))
 	})
 	workerSites, earlier := map[core.SiteName]bool{}, s.selected
 	for _, worker := range controlapi.ListMembers(registry, core.RoleWorker) {
