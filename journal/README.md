@@ -17,6 +17,7 @@ The pages that they cite are those of that time.
 - [release-file](release-file.md): Engine settings, checks and previews that belong to a version.
 - [reference-table](reference-table.md): Confirming swaps during the transfer, by votes in one table.
 - [cutover-queue](cutover-queue.md): The limit of a cutover's queue, where drains departed from it, and what each change gained.
+- [cutover-tuning](cutover-tuning.md): Where a rollback and the queue at 85% lost time, measured on whole fleets in virtual time.
 - [sleeping-engines](sleeping-engines.md): Keeping a replaced engine asleep, swapping templates, and adopting engine commands.
 - [reference-standby](reference-standby.md): Why a reference's worker keeps its serving engine asleep, and not the reverse.
 - [preparation](preparation.md): Which workers start a new engine when, why 65% takes three rounds, and the trial of a wake.

@@ -1,0 +1,88 @@
+# Tuning a cutover on whole fleets in virtual time
+
+## Problem
+
+After [the first round](cutover-queue.md), the main job's late rollback took 7.3-7.4 s (target 7, limit 4.5), and the queue at 85% ended after 46-48 s (target 35).
+Its median first token was worse than that of 4536d6f7.
+
+## Method
+
+The leader's queueing model has no routers, and real fleets need 5-12 idle cores: on seven busy ones, one rollback took 18 s. `test/cutover` therefore runs every role, with default
+settings, on an in-memory network in virtual time. Round trips and engine delays are simulated, and computation and disks take no time.
+
+    go test ./test/cutover -v -run 'Measure/(main-job|85-percent)' -seeds 3 -first-seed 1
+
+Before any change it gave 7.5-7.7 s and 42-51 s, so it has both misses. A run takes 100-240 s of one core. A temporary patch printed each router's view of its workers ten times a second.
+A seed fixes the arrivals and lengths but not the goroutines' order, so the same build varies by about 0.2 s in a rollback.
+
+## Where a rollback's 7.5 s went
+
+| Part | Seconds |
+| --- | --- |
+| The command's log entry, the assignments' entry, and their way to the workers | 0.4 |
+| The first drain of the slowest site; that of the median site took 1.7 | 2.2-2.4 |
+| The swap and its checks | 4.05 |
+| The report, the commit, the routers' acknowledgements, the activation and its way to the routers | 0.7 |
+| The slowest site's first token | 0.1-0.5 |
+
+A drain is prefill: 62 streams of 60 ms on three engines take 1.2 s. The commit waits for every site's first swap, so the slowest of twelve drains counts.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A third of the routers took prefill for free. | Their share of a prefill that delays others was 0-0.2 on a serial engine, and they built backlogs of 2 s. | The estimate uses the sizes of both prompts and the age of the report, and drops the samples from before the first token interval. It now measures 1.3, and is capped at 1. |
+| Streams of a first drain left the site because the second drain needed its slots. | One late peer kept the last stream for 1-1.5 s. | Only a leading drain uses peers, and only if it lacks slots or that is sooner. |
+| A site that drains two workers had three engines for the first. | 1.4-1.9 s, against 1.1-1.4 s with four. | The first drain also uses the idle engine of the second. About 14 streams move twice, but the ready workers prefill each once. |
+| A site with a reference worker has 80 streams on each of four. | It got almost no prefill elsewhere, because new requests keep a backlog of 300 ms and peers' migrations had a limit of 200 ms. | That limit is 800 ms during a rollout. |
+| The new workers idled during the activation, and then could begin with a long prompt. | One prompt of 13,000 tokens delayed a site's first token by 0.55 s. | Paused requests start at once, shortest first, and their responses are held. |
+
+Each row adds to the previous ones. Cells are the rollback in seconds, one for each seed.
+
+| Build | Seeds 1-3 | Seeds 4-6 |
+| --- | --- | --- |
+| Before | 7.52, 7.52, 7.71 | |
+| Sizes in the estimate | 7.16, 7.46, 8.35 | |
+| The report's age; the first drain stays if its streams fit | 7.55, 7.09, 7.30 | 7.31, 7.00 |
+| The early samples are dropped | 7.14, 6.95, 6.97 | |
+| The second drain's engine; only leading drains use peers, up to 600 ms | 6.85, 6.90, 7.03 | 6.83, 6.86, 7.00 |
+| Peers take 800 ms; paused requests leave shortest first | 6.64, 6.69, 6.71 | 6.67, 7.07, 6.93 |
+| Requests start during the pause | Seed 3: 6.72 | 6.49, 6.99, 6.30 |
+
+**Starting during the pause** uses the hold that already follows the end of the old epoch's lease, so no response is visible sooner. If the activation is canceled, those requests start again
+at the old epoch, which costs their prefill twice. Only the site's own workers get them. The control plane's simulation counts them as admissions, and checks their epochs.
+
+**What stands in the way.** A rollback now takes 4.9 s more than the slowest first drain, which ends 1.4-2.0 s after the command's entry. That is almost always a site with a reference worker.
+A drain that cancels its sources before the targets answer would take 0.4 s. An engine verifies a continuation only with its first output, so that would cut every stream that fails the check.
+
+## Where the queue's idle slots went
+
+At 85%, 780 of 5,100 slots are idle, and the queue ends when they have made up for every slot that served nothing. In one run, in slot-seconds after the commit, summed from samples a second apart:
+
+| Loss | Slot-seconds | Change |
+| --- | --- | --- |
+| 29 swaps | 17,600 | None is possible. |
+| New workers that fill at the rate of their prefill | 9,000 | Short prompts overtake up to 1 s of the queue to such a worker. Full workers have spare prefill for the long ones. |
+| Half-empty old workers, and the reserve for their streams | 5,500 | The new version's need includes its queue. It had only covered the demand and a margin, so the last three workers waited for 10 s each. |
+| Drains | 5,000 | None. |
+
+The second reference worker is the other lever. A cutover lasts `slots / idle slots` reloads, and that worker adds 0.9 of one in this fleet, but 0.06 among 720 workers at the same load.
+It only covers the loss of the first reference, so it now returns to service while it adds over 0.5. The first stays, because it saves every release an engine start.
+
+Cells have the median and p99 first token, and the end of the queue from the command, in seconds. Each row adds to the previous ones.
+
+| Build | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Before | 3.19; 4.91; 42 | 3.60; 5.46; 51 | 3.48; 5.38; 47 |
+| The need includes the queue | 3.03; 4.94; 37 | 3.60; 5.51; 47 | 3.49; 5.38; 43 |
+| One reference worker | 2.37; 4.34; 31 | 3.02; 5.19; 36 | 2.82; 4.83; 35 |
+| Short prompts overtake | 2.05; 4.27; 27 | 2.64; 4.88; 35 | 2.38; 4.76; 31 |
+
+## What was rejected, and wrong guesses
+
+- **A reference engine that serves.** It would cost no capacity on any engine. But on vLLM it has no CUDA graphs, and its compiled code comes from random weights.
+- **A reference worker that returns for the cutover.** Its engine must start, which takes 5 s in these scenarios and 180 s in production. Only a return under lasting load helps both.
+- **Committing before the last sites' swaps** would hide 0.6 s. A version that no longer loads in one site would then take that site out of service, as [before](cutover-queue.md#what-failed).
+- **Assigning a site's second worker later.** It gives the first drain a fourth engine too, but delays the second by a report and a log entry. Not built.
+- **Preloading more than the idle slots,** with long reloads. The wave inherits the old version's queue. Two rounds of `S` serve `S` of work whatever their split, so the longest wait stays `S (2 - 1 / u)`.
+- **A limit of 400 ms for peers' migrations** changed nothing (7.32, 7.00 and 6.95 s): the receivers' own first drains keep 600 ms.
+- **The noise of the prompts' sizes** was the first guess at the estimate's error. It was the smaller part. Most came from a router's first second, in which it knew no token interval and took the whole latency for prefill.
+- **The first test of the paused requests' order passed without the change,** because it compared first tokens on an engine whose goroutines raced. The queue had no sizes, which one build's runs then showed.
