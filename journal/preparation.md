@@ -78,7 +78,8 @@ Three seeds each. No request was refused. The delay is the longest time to a fir
 | 80% | 17 s | 1,167-1,316 s | 22.6-22.9 s | 20.6 s |
 
 The last row is at the limit of the routers' queue, and its prediction was too low. The wave finds 8 of the 38 workers that it needs awake, and the other 30 switch for 22 s at once, which alone is a wait of 17.4 s.
-Switching 19 before the commit would divide the shortage between the versions, for about 12 s (calculated, not built). A better prediction alone would only turn the rollout into a stall. At 90%, two seeds took 2,441-2,647 s, and stalled with a 17 s sleep.
+Switching some before the commit looked like a way to 12 s, but the wave inherits the old version's queue. With a switch of S at utilization u, the wait is at least S(2 - 1/u) for any division, which is 15.8 s here.
+So only a shorter switch helps, and a better prediction would turn the rollout into a stall. At 90%, two seeds took 2,441-2,647 s, and stalled with a 17 s sleep.
 
 `TestMeasurePreparationFaults`, one seed and four instants for each fault at 65%, refused nothing:
 
