@@ -37,8 +37,10 @@ func (l *leader) sampleRegionalDemand(now clock.Instant, elapsed time.Duration) 
 			if site.Regions.GetRegion() != region {
 				continue
 			}
-			for _, report := range l.listRouterReports(site, now) {
-				load := report.GetLoad().GetRegional()
+			reports := l.listRouterReports(site, now)
+			// A router with a lease may serve while its reports are late, and can have half of a region's load. Another one's report stands in for it.
+			for index := range max(l.countLiveRouters(site), len(reports)) * min(len(reports), 1) {
+				load := reports[index%len(reports)].GetLoad().GetRegional()
 				addLoadReport(sample, load)
 				demand.hasTraffic = demand.hasTraffic || len(load.GetCohortRequestRates())+len(load.GetCohortStreamCounts()) > 0
 			}
@@ -46,6 +48,16 @@ func (l *leader) sampleRegionalDemand(now clock.Instant, elapsed time.Duration) 
 		demand.AddSample(sample, elapsed)
 	}
 	l.demand.regions = demands
+}
+
+func (l *leader) countLiveRouters(site state.Site) int {
+	holderCount := 0
+	for _, holder := range l.state.ListHolders() {
+		if holder.GetSite() == site.Name && state.IsLive(holder) {
+			holderCount++
+		}
+	}
+	return min(holderCount, len(site.Routers)) // A restarted router can have two.
 }
 
 // listPlannedRegions omits an idle region with one worker, which may reload however long that takes, as the only worker of an idle fleet does.

@@ -15,6 +15,10 @@ func (p *planner) listRegionBudgets(role Role, keptShare float64) []*regionBudge
 	for _, region := range p.regions {
 		region.loadAssignments(p)
 		keptSlots := keptShare * region.getNeededSlots(role)
+		if region.isAhead && role == Outgoing {
+			// No wave of its choice is about to end a queue, so the fallback margin does not apply.
+			keptSlots = max(keptSlots, keptShare*region.newPreferredMargin().getSlots(region.SumDemand(region.remaining).GetStreamCount()))
+		}
 		if region.step.isForced && role == Outgoing {
 			keptSlots = min(keptSlots, region.step.forced.keptSlots)
 		} else if region.Cohorts[role].IsEmpty() && keptSlots < 1 {

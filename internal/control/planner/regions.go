@@ -20,6 +20,8 @@ type regionPlanner struct {
 	fleetIndexes []int
 	step         nextStep
 	stallReason  StallReason
+	// isAhead means that Incoming's ready slots have room for a wave, so that the region waits for the rest of the fleet, for an unknown time.
+	isAhead bool
 }
 
 // newRegionPlanners omits a region without workers, for which no plan can do anything.
@@ -45,6 +47,8 @@ func newRegionPlanners(fleet *Fleet, policy Policy) (regions []*regionPlanner) {
 		part.PrefillSlots, part.ColdPrefillSlots = share*fleet.PrefillSlots, share*fleet.ColdPrefillSlots
 		result.planner = newPlanner(&part, policy)
 		result.chooseRegionalStep()
+		streamLimit := result.margin.getStreamLimit(result.sumSlots(matchReady(Incoming)))
+		result.isAhead = !result.isFirstWave() && !result.isNegligible(result.selectCohorts(result.remaining, streamLimit))
 		regions = append(regions, result)
 	}
 	return regions

@@ -182,3 +182,12 @@ func TestOldStreamsOfARegionKeepASecondWorkerThere(t *testing.T) {
 	fleet.Workers = fleet.computePlan().Workers
 	require.Equal(t, []float64{200, 200, 200}, fleet.sumSlotsBySite(matchReady(Outgoing)))
 }
+
+func TestRegionThatIsAheadRevokesADrainThatOutgoingNeeds(t *testing.T) {
+	fleet := regionalFleet{testFleet: newTestFleet(3, 5, 100, restartTime).withClientIDs().withMovedShare(0.5), regionalUtilizations: []float64{0.65, 0.65, 0.65}}
+	fleet.withIncoming(2*3+1, statesReady, 0)
+	const drainingIndex = 3
+	fleet.Workers[drainingIndex].Assignment, fleet.Workers[drainingIndex].States = Incoming, statesDraining
+	fleet.updateLoad()
+	require.NotContains(t, fleet.listAssigned(), drainingIndex)
+}

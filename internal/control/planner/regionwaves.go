@@ -8,12 +8,17 @@ import (
 )
 
 // advanceRegions starts the reloads without which a region could take no further cohort, although the fleet's plan does not need them.
+// A region that is ahead takes workers back if its load has outgrown Outgoing.
 func (a allocator) advanceRegions(step nextStep) {
 	for _, region := range a.regions {
 		regional := region.loadAssignments(a.planner)
 		switch needsEarlyRelease := region.step.forecast.needsEarlyRelease; {
 		case region.step.isForced && a.mayForceStep():
 			regional.takeForcedSlots(region.step.forced)
+		case region.isAhead:
+			regional.restoreOutgoing(func(worker *Worker) bool {
+				return worker.IsSingleResident && (worker.States[Outgoing] == StateDraining || !region.isQueueShort())
+			})
 		case region.sumSlots((*Worker).IsLoading) > 0 || !region.isQueueShort() || !a.isQueueShort():
 		case needsEarlyRelease || region.sumSlots(matchPlanned(Incoming)) == 0:
 			keptSlots := regional.getKeptSlots()
