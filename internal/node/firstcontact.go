@@ -43,20 +43,21 @@ func (c *firstContact) record(memberCount int) {
 	})
 }
 
-// waitAfterAttempt is waitBeforeRetry for a caller that knows how long its attempt took.
-func (c *firstContact) waitAfterAttempt(ctx context.Context, attemptDuration, delay time.Duration) error {
+// recordFailure takes the duration of an attempt that the control group has not answered.
+func (c *firstContact) recordFailure(attemptDuration time.Duration) {
 	c.isSlow.Store(attemptDuration >= slowAttemptDuration)
-	return c.waitBeforeRetry(ctx, delay)
 }
 
 // waitBeforeRetry sleeps for delay. After a slow attempt and before the first contact, it sleeps for the process's age, or until that contact.
-func (c *firstContact) waitBeforeRetry(ctx context.Context, delay time.Duration) error {
+// It then first calls closeConnections, because each idle one costs its control node a ping every 2 s.
+func (c *firstContact) waitBeforeRetry(ctx context.Context, delay time.Duration, closeConnections func()) error {
 	select {
 	case <-c.happened:
 		return backoff.Sleep(ctx, delay)
 	default:
 	}
 	if c.isSlow.Load() {
+		closeConnections()
 		delay = max(delay, backoff.Jitter(min(time.Since(c.startedAt), maxStartupDelay)))
 	}
 	select {
@@ -71,5 +72,5 @@ func (c *firstContact) waitBeforeRetry(ctx context.Context, delay time.Duration)
 // WaitBeforeRetry sleeps for delay after a call that the control group has not answered, and for up to 30 s if the group is slow
 // and has never been heard from. A registry, or a leader that collects records for a recovery, ends that longer wait. It returns ctx's error.
 func (n *Node) WaitBeforeRetry(ctx context.Context, delay time.Duration) error {
-	return n.contact.waitBeforeRetry(ctx, delay)
+	return n.contact.waitBeforeRetry(ctx, delay, n.Dialer.Close)
 }

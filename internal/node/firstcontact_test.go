@@ -11,10 +11,11 @@ import (
 
 func TestRetriesOfSlowAttemptsBackOffUntilTheFirstContact(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
-		contact, attemptDuration := newFirstContact(), slowAttemptDuration
+		contact, attemptDuration, closeCount := newFirstContact(), slowAttemptDuration, 0
 		measureWait := func() time.Duration {
 			start := time.Now()
-			require.NoError(t, contact.waitAfterAttempt(t.Context(), attemptDuration, 2*time.Second))
+			contact.recordFailure(attemptDuration)
+			require.NoError(t, contact.waitBeforeRetry(t.Context(), 2*time.Second, func() { closeCount++ }))
 			return time.Since(start)
 		}
 		require.Equal(t, 2*time.Second, measureWait())
@@ -29,5 +30,6 @@ func TestRetriesOfSlowAttemptsBackOffUntilTheFirstContact(t *testing.T) {
 		time.AfterFunc(time.Second, func() { contact.record(100) })
 		require.InDelta(t, 1500*time.Millisecond, measureWait(), float64(500*time.Millisecond))
 		require.Equal(t, 2*time.Second, measureWait())
+		require.Equal(t, 4, closeCount)
 	})
 }

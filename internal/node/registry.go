@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"time"
+
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/controlapi/client"
 	"github.com/gulmora/gulmora/internal/core"
@@ -25,7 +28,10 @@ func (n *Node) ListControls() []core.Member {
 func (n *Node) CallControl(call func(*client.Client) error) error {
 	dialer := n.Dialer.Fork()
 	defer dialer.Close()
-	err := call(client.NewOccasional(dialer, n.ListControls(), n.contact.waitAfterAttempt))
+	err := call(client.NewOccasional(dialer, n.ListControls(), func(ctx context.Context, attemptDuration, delay time.Duration) error {
+		n.contact.recordFailure(attemptDuration)
+		return n.contact.waitBeforeRetry(ctx, delay, dialer.Close)
+	}))
 	if err == nil {
 		n.contact.record(0)
 	}
