@@ -79,14 +79,37 @@ The time is until a new fleet has rolled out a small version. Engines start at o
 At e6566876, which also replaces peers that offer nothing ([B620](bugs/B620-connected-peers-without-an-offer.md)), the first fleet took 59.8, 38.5 and 31.1 s, and 4536d6f7 again did not start within 60 s.
 The VM waited 305-550 s for its host's processors in each of those runs, so they do not show whether that change costs time. **30 x 5 x 10 did not start within 60 s on 24 cores either.**
 
+## Thirty sites
+
+30 x 5 x 10 still did not start. **The fleet had two stable states.** On a quiet VM, 7cf20d5c started in 23-25 s twice and not at all once, with three times the CPU time.
+Its idle load is about 15 cores (extrapolated from 5.5 at 15 sites), so a burst saturates 24. The control nodes then get one process's share, 3-8% of a core where they need 25%, and lose their leader.
+Four loops kept the machines saturated from then on. Profiles and logs on 9 cores showed each:
+
+| Loop | Evidence | Change |
+| --- | --- | --- |
+| Handshakes of the mesh starve its open links. Each failed link, and each peer that still waits for its handshake, selects a further peer. | 39,622 failures of links in 80 s, where the mesh has 17,400. Routers had twice their descriptors. | The 16 handshakes became a congestion window of 2-16. A peer's deadline waits while handshakes are queued. |
+| Each registration goes to all five control nodes, and each of them probes the node. | A registration needs nine round trips, and the hedge began after 1 s. 40% of a control node's time parsed the lab's address map, once for each probe. | A hedge of 3 s, no probe without a leader, and one address map for each process |
+| Routers with late renewals ask every witness once or twice a second. | At 20 sites, routers went from 110 to 206 descriptors after the leader's loss, and stayed saturated. | No call is repeated while the same one is open. |
+| Workers without a router poll all control nodes, and register, several times a second. | 1,000 workers on 9 cores left each control node a quarter of a core, and the start-up poll never completed. | After an attempt of 2 s or more, a node that has not heard from the group waits for its own age, up to 30 s. |
+
+| Fleet | Cores | Before | After |
+| --- | --- | --- | --- |
+| 30 x 5 x 10, three alternating runs, with the first three changes | 24 | Not within 65 s; 22.9; 24.8 s | 19.1; 20.3; 19.8 s |
+| The same, beside another fleet on the VM's other cores | 16 | Not within 62 s | **Not within 62 s**, also without the first or the third change |
+| 2 x 500 x 2, single runs, with 20 s of provisioning; the fourth change alone | 9 | No leader within 60 s | Ready after 90 s |
+
+The window alone cut the failed links of 30 sites on 9 cores from 39,622 in 80 s to 908 in the first 35 s, in single runs with 2 and 5 workers. No run separates the gains of the second and third change:
+16 cores are too few with or without them, because they barely carry the idle load. [6,000 workers on machines of their own](six-thousand-workers.md) started too.
+
+### Wrong guesses
+
+- **That the leader's one thread was the limit.** It never got a third of a core.
+- **That fewer requests for each poll would do.** A third as many left 1,000 workers in the same state. While clients retry at any fixed rate, some fleet is too large.
+- **That every failed attempt should back off.** A node that moved during an outage then registered up to 30 s after its end, which an existing test forbids. A prompt refusal shows that there is no overload.
+  A recovery collects workers' records for only 10 s, so its leader's call also ends the wait.
+
 ## What remains
 
-The failure at 30 sites is not diagnosed. Its cores were about 70% busy, by subtracting the other fleets from the VM's total. Two suspects are untested:
-
-- The lab gives each of 457 nodes one thread, also the leader of 300 routers.
-- A router whose renewals are late asks all 30 witnesses, which is up to 9,000 further handshakes. A starved fleet of 30 x 1 x 1 logged such extensions, and started in 39 s on 2 cores.
-
-## The question for a cluster
-
-One machine holds about 1,000 nodes. Do 6,000 workers and 300 routers that start at once converge within 60 s, when each control node has its own processors and gets
-all 6,300 registrations, and what do the leader, `status`, a registry change and a rollout then cost?
+- An idle router needs 2.6% of a core with 28 peers, almost all of it for wake-ups: a ping on each link each second, and ticks of 50, 100 and 250 ms. That limits the lab, and no real fleet.
+- If every control node was silent, rather than refusing, a node that started meanwhile registers up to 30 s after the group returns. A router's link, which delivers a registry, ends that wait.
+- A control node does not put Raft before its clients' handshakes. 6,300 nodes cost control nodes of 4 cores their leader once, for 5 s.
