@@ -18,6 +18,7 @@ The pages that they cite are those of that time.
 - [reference-table](reference-table.md): Confirming swaps during the transfer, by votes in one table.
 - [cutover-queue](cutover-queue.md): The limit of a cutover's queue, where drains departed from it, and what each change gained.
 - [cutover-tuning](cutover-tuning.md): Where a rollback and the queue at 85% lost time, measured on whole fleets in virtual time.
+- [prefill-load](prefill-load.md): Why a full-size fleet preloaded only 20% of its workers.
 - [sleeping-engines](sleeping-engines.md): Keeping a replaced engine asleep, swapping templates, and adopting engine commands.
 - [reference-standby](reference-standby.md): Why a reference's worker keeps its serving engine asleep, and not the reverse.
 - [preparation](preparation.md): Which workers start a new engine when, why 65% takes three rounds, and the trial of a wake.

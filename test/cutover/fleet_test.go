@@ -42,6 +42,8 @@ const (
 type fleetOptions struct {
 	siteCount, workerCount, routerCount, slotCount, controlCount int
 	tokenInterval                                                time.Duration
+	// firstTokenOverhead is added to the default delay of a first token.
+	firstTokenOverhead time.Duration
 	// prefillRate is in tokens a second. An engine prefills one prompt at a time.
 	prefillRate float64
 	// requestRate is the requests a second of all sites.
@@ -136,6 +138,7 @@ func (f *fleet) newWorkerConfig() worker.Config {
 	engine := &config.Engine.Fake
 	engine.LoadDelay, engine.SwapDelay, engine.LoadsAfterStaging = loadDelay, new(swapDelay), true
 	engine.TokenInterval, engine.PrefillRate, engine.PrefillConcurrency = f.tokenInterval, f.prefillRate, 1
+	engine.FirstTokenDelay += f.firstTokenOverhead
 	return config
 }
 

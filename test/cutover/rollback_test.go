@@ -46,6 +46,13 @@ func newLargeSiteOptions(utilization float64) fleetOptions {
 	}
 }
 
+// newOverheadOptions returns a fleet at 65% whose first tokens take a token interval and, as on 720 workers, 1.5 times a mean prefill besides their own.
+func newOverheadOptions() fleetOptions {
+	options := newLargeSiteOptions(0.65)
+	options.firstTokenOverhead = 200 * time.Millisecond
+	return options
+}
+
 // rollbackResult has times from the command.
 type rollbackResult struct {
 	// duration ends when every site has returned a token of the new epoch from one of its own workers.
@@ -141,7 +148,7 @@ func TestMeasureRollbacks(t *testing.T) {
 	for name, options := range map[string]fleetOptions{
 		"main-job": newMainJobOptions(12), "6-sites": newMainJobOptions(6),
 		"65-percent": newLargeSiteOptions(0.65), "85-percent": newLargeSiteOptions(0.85), "93-percent": newLargeSiteOptions(0.93),
-		"regions": newRegionalOptions(),
+		"overhead": newOverheadOptions(), "regions": newRegionalOptions(),
 	} {
 		for index := range uint64(*seedCount) {
 			seeded := options

@@ -438,7 +438,7 @@ type SiteReport struct {
 	StalledStreamCount int64 `protobuf:"varint,9,opt,name=stalled_stream_count,json=stalledStreamCount,proto3" json:"stalled_stream_count,omitempty"`
 	// The recent time between the tokens of this router's streams, by worker name.
 	TokenIntervalMicroseconds map[string]uint32 `protobuf:"bytes,50,rep,name=token_interval_microseconds,json=tokenIntervalMicroseconds,proto3" json:"token_interval_microseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The mean number of this router's new streams that are in, or wait for, a prefill on the site's workers, over about 15 s.
+	// The mean number of this router's new streams that are in a prefill on the site's workers, over about 15 s. Up to cluster version 5, also those that wait for one.
 	// Each counts by the share of its prefill for which it delays others.
 	PrefillBacklog float64 `protobuf:"fixed64,70,opt,name=prefill_backlog,json=prefillBacklog,proto3" json:"prefill_backlog,omitempty"`
 	// The recent share of prompt tokens that the engines found in their prefix caches.

@@ -72,12 +72,12 @@ func (e *testEngine) runAttempt(started *testAttempt) {
 	if !request.IsResumption {
 		e.deliver(func() { started.sendOutput(openaiwire.OutputPrelude, nil) })
 	}
-	if bytes.HasPrefix(request.Body, []byte("unmovable")) {
-		e.deliver(func() { started.sendOutput(openaiwire.OutputLiteral, nil) })
-	}
 	for index := request.ResumeTokenCount; index < request.MaxTokens && !started.isCanceled(); index++ {
 		if backoff.Sleep(e.fixture.t.Context(), testTokenInterval) != nil {
 			return
+		}
+		if index == request.ResumeTokenCount && bytes.HasPrefix(request.Body, []byte("unmovable")) {
+			e.deliver(func() { started.sendOutput(openaiwire.OutputLiteral, nil) })
 		}
 		token := formatToken(text, 'A'+byte(started.id%26))
 		text += token

@@ -21,6 +21,8 @@ const (
 	minMeasuredPromptCount = 8
 	// minSizeDeviation is the standard deviation of the prompts' sizes, relative to their mean, below which they say little about the time for each byte.
 	minSizeDeviation = 0.1
+	// errorDeviationCount is the standard errors by which a prompt may take longer than its regression says.
+	errorDeviationCount = 2
 	// delayFactor makes up for unstreamed prompts and late reports, which lengthen the latency without a backlog too.
 	delayFactor = 3
 )
@@ -74,14 +76,14 @@ func (r ratio) getValue() float64 {
 type Meter struct {
 	mutex sync.Mutex
 	// These are the moments of the samples that started on an idle engine.
-	latency, promptSize, cachedSize, squaredSize, sizeLatencyProduct ratio
-	tokenInterval, cachedShare                                       ratio
+	latency, promptSize, cachedSize, squaredSize, squaredLatency, sizeLatencyProduct ratio
+	tokenInterval, cachedShare                                                       ratio
 	// delayShare has the samples that started behind other prompts.
 	delayShare ratio
-	// waitSeconds is the sum of the times in prefill or in its queue, decayed until waitUpdatedAt.
-	waitSeconds   float64
-	waitUpdatedAt time.Time
-	startedAt     time.Time
+	// recentByteCount is the sum of the samples' ByteCount, decayed until updatedAt.
+	recentByteCount float64
+	updatedAt       time.Time
+	startedAt       time.Time
 }
 
 // Backlog is the streamed prompts without a first token that an engine has when another starts.
@@ -108,7 +110,7 @@ func (m *Meter) RecordFirstToken(now time.Time, sample Sample) {
 	if m.startedAt.IsZero() {
 		m.startedAt = now
 	}
-	m.waitSeconds, m.waitUpdatedAt = m.getWaitSecondsLocked(now)+max(sample.Latency.Seconds()-m.getFixedSecondsLocked(), 0), now
+	m.recentByteCount, m.updatedAt = m.getRecentByteCountLocked(now)+float64(sample.ByteCount), now
 	switch {
 	case sample.IsRouterSaturated:
 	case sample.Backlog.PromptCount == 0:
@@ -117,6 +119,7 @@ func (m *Meter) RecordFirstToken(now time.Time, sample Sample) {
 		m.promptSize.addSample(size, 1)
 		m.cachedSize.addSample(float64(sample.CachedByteCount), 1)
 		m.squaredSize.addSample(size*size, 1)
+		m.squaredLatency.addSample(seconds*seconds, 1)
 		m.sizeLatencyProduct.addSample(size*seconds, 1)
 	default:
 		m.recordDelayLocked(sample)
@@ -141,12 +144,17 @@ func (m *Meter) getPromptSecondsLocked() float64 {
 }
 
 // getFixedSecondsLocked returns the time to the first token of an empty prompt: the intercept of a linear regression of the latency
-// on the size. It is at most a token interval, which also stands in for it if all prompts have about one size.
+// on the size. It exceeds a token interval only by as much as the regression's error allows, so not if all prompts have about one size.
 func (m *Meter) getFixedSecondsLocked() float64 {
 	size, latency := m.promptSize.getValue(), m.latency.getValue()
-	variance := max(m.squaredSize.getValue()-size*size, minSizeDeviation*minSizeDeviation*size*size, 1)
-	secondsPerByte := max(m.sizeLatencyProduct.getValue()-size*latency, 0) / variance
-	return min(max(latency-secondsPerByte*size, 0), m.tokenInterval.getValue())
+	variance, minVariance := m.squaredSize.getValue()-size*size, max(minSizeDeviation*minSizeDeviation*size*size, 1)
+	covariance := max(m.sizeLatencyProduct.getValue()-size*latency, 0)
+	intercept, limit := max(latency-covariance/max(variance, minVariance)*size, 0), m.tokenInterval.getValue()
+	if sampleCount := m.latency.denominator; variance > minVariance && sampleCount > minMeasuredPromptCount {
+		residualVariance := max(m.squaredLatency.getValue()-latency*latency-covariance*covariance/variance, 0)
+		limit = max(limit, intercept-errorDeviationCount*size*math.Sqrt(residualVariance/variance/sampleCount))
+	}
+	return min(intercept, limit)
 }
 
 // RecordDecoding adds intervalCount intervals between tokens, which took duration together.
@@ -189,17 +197,19 @@ func (m *Meter) GetEstimate() Estimate {
 	}
 }
 
-// GetMeanBacklog returns the recent mean number of new streams that are in a prefill or wait for one.
+// GetMeanBacklog returns the recent mean number of new streams that are in a prefill. It omits those that wait for one, and the network's
+// delay: an engine that takes 55 prompts a second would look 5.5% busier for each millisecond of them (journal/prefill-load.md).
 func (m *Meter) GetMeanBacklog(now time.Time) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// The weights of a young meter sum to less than the time constant.
 	age := max(now.Sub(m.startedAt), time.Second)
-	return m.getWaitSecondsLocked(now) / (backlogTimeConstant.Seconds() * (1 - computeDecay(age)))
+	bytesPerSecond := m.getRecentByteCountLocked(now) / (backlogTimeConstant.Seconds() * (1 - computeDecay(age)))
+	return bytesPerSecond * m.getPromptSecondsLocked() / max(m.promptSize.getValue(), 1)
 }
 
-func (m *Meter) getWaitSecondsLocked(now time.Time) float64 {
-	return m.waitSeconds * computeDecay(now.Sub(m.waitUpdatedAt))
+func (m *Meter) getRecentByteCountLocked(now time.Time) float64 {
+	return m.recentByteCount * computeDecay(now.Sub(m.updatedAt))
 }
 
 func computeDecay(elapsed time.Duration) float64 {

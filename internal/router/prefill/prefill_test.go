@@ -1,6 +1,7 @@
 package prefill
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -97,4 +98,30 @@ func TestPrefillIsMeasuredIfTheFirstTokenTakesLessThanATokenInterval(t *testing.
 	}
 	require.InEpsilon(t, 2000*durationPerByte, meter.GetEstimate().MeanDuration, 0.02)
 	require.InEpsilon(t, 10*0.02, meter.GetMeanBacklog(now), 0.05)
+}
+
+// newFullSizeMeter has the prompts of one engine that takes 55.6 a second, and is 30% busy with them. Each first token also takes up to maxOverhead.
+func newFullSizeMeter(maxOverhead time.Duration) (meter *Meter, now time.Time) {
+	const meanByteCount, meanDuration = 4600, 5400 * time.Microsecond
+	meter, now = new(Meter), startTime
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 5000 {
+		now = now.Add(18 * time.Millisecond)
+		relativeSize := random.ExpFloat64()
+		latency := tokenInterval + time.Duration(relativeSize*float64(meanDuration)+random.Float64()*float64(maxOverhead))
+		meter.RecordDecoding(1, tokenInterval)
+		meter.RecordFirstToken(now, Sample{ByteCount: int(relativeSize * meanByteCount), Latency: latency})
+	}
+	return meter, now
+}
+
+func TestNetworkAndQueuesDoNotCountAsPrefill(t *testing.T) {
+	meter, now := newFullSizeMeter(16 * time.Millisecond)
+	require.InDelta(t, 0.3, meter.GetMeanBacklog(now), 0.05)
+	require.InDelta(t, tokenInterval+8*time.Millisecond, meter.GetEstimate().FixedDuration, float64(time.Millisecond))
+}
+
+func TestNoisyLatenciesDoNotMakePrefillLookFree(t *testing.T) {
+	meter, now := newFullSizeMeter(time.Second)
+	require.Greater(t, meter.GetMeanBacklog(now), 0.3)
 }
