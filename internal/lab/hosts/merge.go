@@ -225,7 +225,7 @@ func (m *merger) addRollout(step scenario.Step, record stepRecord, rollout *cont
 			observed.Outcome = report.OutcomeRolledBack
 		}
 	}
-	isKnown := observed.Version == m.scenario.Model.Versions[0].Name ||
+	isKnown := observed.IsRollback || observed.Version == m.scenario.Model.Versions[0].Name ||
 		slices.ContainsFunc(m.input.Rollouts, func(earlier report.Rollout) bool { return earlier.Version == observed.Version })
 	if pushed := m.operator.Pushes[observed.Version]; !isKnown {
 		observed.NewBytes, observed.WireBytes, observed.PushTime = units.Bytes(pushed.NewByteCount), units.Bytes(record.WireByteCount), pushed.Duration
