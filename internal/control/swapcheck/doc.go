@@ -18,7 +18,8 @@
 //
 //   - The other workers must carry the load with capacity_slack and three standard deviations of random arrivals. The
 //     worker returns to service after 30 s without the first, or 3 s without two deviations outside a cutover.
-//     For the latter, a rising load counts as it will be once the worker's engine has woken.
+//     For the latter, a rising load counts as it will be once the worker's engine has woken. Neither applies to a
+//     worker with under 0.5% of the serving slots of the fleet, or of its region for that region's load.
 //   - The second of a scope returns after 10 s in which it would lengthen a cutover by over half a reload, as in a
 //     fleet of 36 workers above 75% utilization.
 //   - It also returns if its site has no other worker, or meets the gate only with it: after 3 s, or up to 30 s while

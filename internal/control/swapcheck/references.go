@@ -26,6 +26,8 @@ const (
 	saturationTimeout, saturatedDeviationCount = 3 * time.Second, 2
 	// furtherRiseRatio of the load's recent rise is expected during saturationTimeout and the wake of the returning worker's engine.
 	furtherRiseRatio = 0.5
+	// A worker with less than minReturnedShare of the serving slots relieves no overload, and its return would add a start to the next fix.
+	minReturnedShare = 0.005
 	// reselectionDelay follows a return to service, so that a load near the limit does not restart engines all the time.
 	reselectionDelay = 10 * time.Minute
 	// absenceTimeout is how long a reference worker may be unreachable before another replaces it.
@@ -104,10 +106,13 @@ func (j *Job) listDismissals(fleet Fleet, scopes []*scopeView) (names []string) 
 		isUseless := slices.ContainsFunc(scopes, func(scope *scopeView) bool {
 			return controlapi.IsSameScope(scope.scope, engine.GetScope()) && (scope.stored.GetBanReason() != "" || hasFailed(scope.stored.GetReferenceFailures(), &worker))
 		})
+		relievesOverload := slices.ContainsFunc(fleet.listLoadRegions(worker), func(region core.RegionName) bool {
+			return isOverloaded[region] && worker.Slots >= minReturnedShare*fleet.selectRegion(region).sumServingSlots()
+		})
 		switch {
 		case isUseless || engine.GetError() != "" || j.isNeededBySite(fleet, worker):
 			names = append(names, worker.getName())
-		case worker.Slots > 0 && (isOverloaded[""] || isOverloaded[worker.Region] || len(names) == 0 && j.isTooCostly(fleet, worker)):
+		case worker.Slots > 0 && (relievesOverload || len(names) == 0 && j.isTooCostly(fleet, worker)):
 			// The next round counts its slots.
 			names, j.selectableAt = append(names, worker.getName()), j.now.Add(reselectionDelay)
 			isOverloaded[""], isOverloaded[worker.Region] = false, false

@@ -1,6 +1,7 @@
 package swapcheck_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -109,6 +110,7 @@ func newSimulation(t *testing.T, workerCount int, getResult func(loadEvent) stri
 			Name: worker.name, Role: string(core.RoleWorker), Site: fmt.Sprint("site", index/workersPerSite), Slots: workerSlots,
 		})
 	}
+	slices.SortFunc(registry.Members, func(first, second *controlv1.Member) int { return cmp.Compare(first.GetName(), second.GetName()) })
 	return s
 }
 
