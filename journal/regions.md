@@ -69,6 +69,7 @@ What failed on the way:
 | --- | --- | --- | --- | --- |
 | One step, 4 s swaps | 7,092 | 0 | 40.7; 8.6 s | 9.1 s (2.1 s before the rollout) |
 | Prepared, 30 s starts | 13,793 | 0 | 218; 7.8 s | 5.0 s (1.2 s) |
+| Waves, 30 s starts | 23,944 | 0 | 322; 162 s | 3.7 s (1.3 s) |
 | Waves, before the last change above | 21,971 | 47 | 259; 177 s | 1.9-19.3 s, by router |
 
 In virtual time (`TestMeasureRollbacks/regions`, four seeds, 100 slots a worker), a rollback took 6.6-6.9 s and failed no request. First tokens took 0.8-1.4 s
