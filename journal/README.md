@@ -86,6 +86,7 @@ The pages that they cite are those of that time.
 - [push-checks](push-checks.md): Refusing incomplete models at the push.
 - [push-during-rollout](push-during-rollout.md): Staging a version while it uploads, and finding changed files with one hash.
 - [memory-staging](memory-staging.md): Staging in shared memory, the origin's coded log, and the time of a release at real rates.
+- [transfer-limits](transfer-limits.md): A cold base, a push from a bucket, the extrapolation to 1 TB, real memory limits, and the matrix of storage faults.
 - [push-cpu](push-cpu.md): The processor time of a push, the origin's log without a copy in memory, and versions on the disk.
 
 ## Operations

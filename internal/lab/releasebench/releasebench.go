@@ -263,7 +263,7 @@ func (b *benchmark) measureRelease(ctx context.Context, name Case) error {
 		return err
 	}
 	result := Result{Case: name, SizeBytes: int64(b.Size), Link: b.Link, OriginDisk: b.OriginDisk, WorkerDisk: b.WorkerDisk, RoundTrip: b.RoundTrip}
-	result.IsSequential = b.IsSequential
+	result.IsSequential, result.HasFarOrigin = b.IsSequential, b.HasFarOrigin
 	stopStreams := measureTokenGaps(ctx, b.getNode(farRouter).URL, b.cluster.File.APIKey)
 	startTime := time.Now()
 	group, groupCtx := errgroup.WithContext(ctx)

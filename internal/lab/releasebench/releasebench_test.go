@@ -38,4 +38,8 @@ func TestScalingKeepsRoundTripsAndTheRampConstant(t *testing.T) {
 	phases := result.ListPhases(10 * units.GB)
 	total := phases[len(phases)-2]
 	require.Equal(t, Phase{"TOTAL", 8 * time.Second, 4 * time.Second, "the phases above", (13 + 21 + 10) * time.Second}, total)
+
+	result.HasFarOrigin, result.Durable = true, 13*time.Second
+	phases = result.ListPhases(10 * units.GB)
+	require.Equal(t, total.Scaled+(4+10)*time.Second, phases[len(phases)-2].Scaled)
 }

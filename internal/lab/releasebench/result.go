@@ -7,6 +7,9 @@ import (
 	"github.com/gulmora/gulmora/internal/core/units"
 )
 
+// confirmationRoundTripCount calls of a push to an origin follow the completion of its copy.
+const confirmationRoundTripCount = 4
+
 // Result is the measurement of one case. Its times count from the start of the push, or of the joining worker.
 type Result struct {
 	Case      Case  `json:"case"`
@@ -23,7 +26,7 @@ type Result struct {
 
 	Link, OriginDisk, WorkerDisk units.Bandwidth `json:"-"`
 	RoundTrip                    time.Duration   `json:"-"`
-	IsSequential                 bool            `json:"-"`
+	IsSequential, HasFarOrigin   bool            `json:"-"`
 }
 
 // Phase is one row of a result.
@@ -62,6 +65,10 @@ func (r Result) ListPhases(scaledSize units.Bytes) []Phase {
 		phases[0].Limit = "none"
 	} else {
 		durable := Phase{"meanwhile: origin is durable", r.Durable, divide(r.WireBytes, r.OriginDisk), fmt.Sprint("the coded bytes at ", r.OriginDisk), scale(r.Durable)}
+		if confirmation := confirmationRoundTripCount * r.RoundTrip; r.HasFarOrigin {
+			// That origin gets its blocks from the worker's transfer.
+			durable.Scaled = total.Scaled + confirmation + scale(max(r.Durable-r.Verified-confirmation, 0))
+		}
 		total.Measured, total.Roofline, total.Scaled = max(total.Measured, durable.Measured), max(total.Roofline, durable.Roofline), max(total.Scaled, durable.Scaled)
 		phases = []Phase{hash, start, transfer, tail, durable}
 	}
