@@ -109,3 +109,8 @@ Each run had 18 of 32 cores of an AMD EPYC VM; other fleets ran on the rest. No 
 The lab's floor is 116.0 s for the raw bytes and 49.3 s for the coded ones, both with one swap. The release takes 1.13-1.14 times the latter, and less than one engine start, so it contains none. The old time contains one.
 
 **The lab's set-up became 75 s longer**, which equals one start and one reference load. Its cause was not examined.
+
+## Faults of a confirmation
+
+One run each, on 4 sites of 6 workers at 65%, with 26 MB at 2 Mbit/s and simulated 4 s swaps, on three cores of an overloaded machine. No request failed, and no promise was broken.
+With one reference lost during its load, the release took 58.9 s. A release whose swap is stale took 79.0 s, with 20 s starts.
