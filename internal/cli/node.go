@@ -71,8 +71,28 @@ func addMachineFlags(flags *pflag.FlagSet, entry *provision.Node) {
 func newNodeListCommand() *cobra.Command {
 	var site string
 	command := &cobra.Command{
-		Use:     "list",
-		Short:   "List nodes, with each worker's speed, settings, versions, errors and next load",
+		Use:   "list",
+		Short: "List nodes, with each worker's speed, settings, versions, errors and next load",
+		Long: `List nodes, with each worker's speed, settings, versions, errors and next load.
+
+STATE begins with leader, running or unreachable, or with one of these:
+
+  unknown    The leader is new, or no router of the worker's site reports.
+  not_ready  Its /readyz fails, or it is a router that refuses the control group.
+  joining    The worker has never served, and is not connected.
+  loading    It serves no version, and is fetching or loading one.
+  failed     It serves no version, because of an error.
+  stalled    Its engine produces no output.
+  ejected    A router avoids it for its latency.
+
+It may add slow, disk_failed, duplicated, reference, ephemeral and drained.
+
+SPEED is the time between tokens, without what prefills or a higher load explain,
+and the token rate as a share of the median of comparable workers. It needs about
+3 s of streaming, and expires after a minute without streams.
+
+SETTINGS is a hash. It shows "differs" if they are not the fleet directory's or,
+without that directory, the most common ones.`,
 		Example: "  gulmora node list --site eu-west",
 		Args:    cobra.NoArgs,
 		RunE: withControlClient(func(command *cobra.Command, client *client.Client, _ []string) error {

@@ -11,6 +11,9 @@
 //  4. Not block in a reply callback or in Options.OnChange.
 //  5. Poll ListRevocationSources, without which no recovery ends.
 //
+// A request has at most 4 MiB, its idempotency key 128 bytes, and the logged part of a renewal 1 KiB. At most 4,096
+// requests await a commit. A retried command has its first result while it is among the last 4,096.
+//
 // # Cutovers
 //
 // The fence of a wave is one TTL after the proposal of its commit, when every earlier lease has expired. A router
@@ -77,6 +80,8 @@
 //   - Each node's revocations: without limit for the nodes above, and for origins if no router or worker kept running,
 //     and otherwise for 5 s. A node that misses that sends its own later.
 //   - The longest TTL of the configuration, the state or any record, and at most 11 s for the last extension.
+//
+// A recovery can wait only for nodes that the surviving state or a reporting router knows.
 //
 // A drain or a removal during the recovery ends the wait for a node, except for a router that answers. Commands wait
 // for the revocations, and those on keys for every router. Package recovery says what the nodes' records restore.

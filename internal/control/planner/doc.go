@@ -84,8 +84,9 @@
 // A rollback needs no trial in sites that have served its version, and --urgent needs one worker of the fleet. With
 // --accept-shedding and no idle worker, or if Outgoing hangs, only the sites in which a worker is loading are awaited.
 //
-// The open requests of a bad Outgoing look like load, so half of the routers must see one of these before the plan
-// ignores them:
+// Outgoing is compared with its predecessor's last requests, so an engine that is that much slower at today's load
+// counts as a slow version. The open requests of a bad Outgoing look like load, so half of the routers must see one of
+// these before the plan ignores them:
 //
 //   - Most clients have no output for 10 s. The plan then accepts shedding.
 //   - It is 2.5 times slower than its predecessor, and fills every slot. Half of the workers reload at once: in a

@@ -8,7 +8,7 @@
 // shutdown waits 10 s for it.
 //
 // If a request is canceled before the engine has counted its prompt, the router asks the worker to tokenize it, which
-// delays the record by up to 2 s. A router asks for up to 512 prompts and 16 MiB a second. The count stays null for a
-// request that was queued or spilled, has images or is an embedding, and on an engine other than llama-server or vLLM
-// with the plugin.
+// delays the record by up to 2 s. A router asks for up to 512 prompts and 16 MiB a second, and holds up to 48 MiB of
+// their bodies outside its request memory. The count stays null for a request that was queued or spilled, has images or
+// is an embedding, and on an engine other than llama-server or vLLM with the plugin.
 package usage

@@ -13,6 +13,9 @@
 // A start fails if the server listens beyond loopback on its port, or on the one 10,000 higher, which is SGLang's for
 // gRPC. After each connection the worker verifies that the recorded socket is still the port's only one.
 //
+// A gulmora-reaper process adopts the server's descendants, and kills them when the server or the worker exits. On
+// macOS the server's tree is its process group, and neither its CPU use nor a stopped process is detected.
+//
 // # A swap
 //
 //  1. Every rank fills its parameters with NaN, runs vLLM's reload_weights, and reports the directory that it read and
@@ -34,6 +37,10 @@
 // and nvidia-smi on SGLang. SGLang's fingerprint is the checksum of /weights_checker with the same logprobs.
 //
 // # Resumption
+//
+// Resumption needs the token IDs of streamed chats, which vLLM 0.10.2 or later and llama-server report. The worker
+// recognizes them by owned_by in /v1/models. Without the plugin, it learns of vLLM's reasoning parser only from the
+// command, or from the server's log at level INFO.
 //
 // No stream resumes if it samples with a seed, or has images, tools that the engine runs, several choices or prompts,
 // logprobs, echo, a frequency or presence penalty, bad_words, beam search, vllm_xargs, return_token_ids,
