@@ -48,6 +48,9 @@ A lapsed site lease queues requests, because its usual cause is the router's own
 
 The late rollback of 12 sites, with one router dead from 3 s after its start, took 6.1, 6.4 and 6.9 s. It took 14 s at 4536d6f7, in an earlier measurement.
 
+With the router dead from 2 s before the undo, one run had taken 8.9 s. Six runs on 32 quiet cores took 5.8-6.0 s, three of them at 7cf20d5c, and the router was blocked within 0.7 s of the undo.
+A run of 5 sites took 8.3 s for another reason: two workers that had kept the old version began to swap 1 s before the undo, and had to finish before they swapped back.
+
 ## The default TTL
 
 `lab run scenarios/cutover/lease-ttl.yaml`, with 5 sites and three runs. The host was overloaded in the third run, which has the high values.

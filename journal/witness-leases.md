@@ -238,8 +238,9 @@ The leader names enough routers of each site for nine witnesses, so a fleet of n
 | 2 | One witness | Any two routers; or a site, and one of the other sites' two lighter routers |
 | 3 | One witness | Any four routers; or a site and any one router |
 
-No quorum system is better in every case. A site and both lighter routers, or a site and two of six other routers, could leave the two old witnesses running, and are now no majority. The first router of each of three sites of two still is one.
+No quorum system is better in every case. A site and both lighter routers, or a site and two of six other routers, could leave the two old witnesses running, and are now no majority. Losing the heavier router of all three sites still stalls.
 On real processes, an urgent rollback one second after two routers died took 1.6 s (`named/two-routers-lost`). Before, it stalled.
+On overloaded cores one run took 10.5 s: one router was not blocked before the fence.
 
 ## Options that failed
 
