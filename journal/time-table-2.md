@@ -98,7 +98,7 @@ At 93% the median router VM was 73% busy or stolen, and 64 of 66 were at most 90
 
 1. **Clients waited as long as at 4536d6f7**: a p99 of 4.1-5.0 s at 65%, against a target of 2 s, which the small fleets had met. Routers took a prefill load of 30% for over 60%, so only 20% of the workers were preloaded. [That is fixed](prefill-load.md).
 2. **The urgent fix waited for two engine starts.** The queue of the rollback at 85% counted as an overload, so both references returned to service. They were 0.3% of the slots, and served 180 s later, when the load had passed.
-   They were selected again after 5 minutes, and only because a new leader does not know the delay of 10. A worker with under 0.5% of the slots now stays a reference.
+   They were selected again after 5 minutes, and only because a new leader does not know the delay of 10. A worker with under 0.5% of the slots now stays a reference ([B781](bugs/B781-large-fleet-returns-its-references.md)).
 3. **The queue at 85% stood for 64 s**, against 48 s before and a target of 35 s. It was not measured again after the first fix.
 
 ## The same fleet with the first fix
@@ -112,7 +112,7 @@ Only the routers were replaced. The references were ready, and 20 workers of one
 
 **What stands in the way.**
 
-- The site with the starting workers got no preloaded worker, so its first swap followed the commit.
+- The site with the starting workers got no preloaded worker, so its first swap followed the commit. [B782](bugs/B782-starting-workers-take-a-sites-preload.md) fixes that, but has not run at this size.
 - The rollback committed when 70 of its 239 preloaded workers had loaded. Their streams migrated at 29,000 a second, which took 4.5 s. A later commit would shorten the queue, and miss 7 s by more.
 - In the fix, whose preloads were complete, requests still waited 0.6-1.1 s at the median for 10 s. Workers loaded at about 35 a second, as the old streams ended or moved.
 

@@ -340,6 +340,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B521](B521-second-port-unchecked.md) | An engine's other ports are not examined | fixed |
 | [B522](B522-time-wait-prevents-the-port-filter.md) | A connection in TIME_WAIT leaves an engine's port without its filter | fixed |
 | [B700](B700-wakes-that-fail-after-the-commit.md) | Wakes that all fail after the commit refuse requests | partly fixed |
+| [B780](B780-overhead-counts-as-prefill.md) | The network's delay counts as prefill, so a large fleet preloads only 20% of its workers | fixed |
+| [B781](B781-large-fleet-returns-its-references.md) | A large fleet gives up its reference engines for 0.3% of its slots | fixed |
+| [B782](B782-starting-workers-take-a-sites-preload.md) | In a rollback, workers that are starting take their site's whole preload | fixed |
 
 ## Models and storage
 

@@ -36,7 +36,7 @@ func (a allocator) planConfirmation(plan *Plan) (isFinal bool) {
 	isImminent := a.sumSlots(func(worker *Worker) bool { return matchUnconfirmed(worker) && !worker.IsConfirmationImminent }) == 0
 	if isImminent && !a.IsBlocked && !a.IsHeld && plan.StallReason == StallNone {
 		a.margin = a.newPreferredMargin()
-		a.assignSpareTrials()
+		a.assignSpareTrials(a.listRequiredTrials())
 		a.growIncoming(a.getPreloadSlotLimit())
 	}
 	confirming := a.listWorkers(func(worker *Worker) bool {

@@ -24,7 +24,7 @@ func (a allocator) prove(plan *Plan, step nextStep) (isFinal bool) {
 	case a.IsBlocked:
 		// Each site tries as soon as it has the files, so that only the last site's drain follows the gate.
 		if !a.ShouldWithdraw && a.reloadTime <= briefReloadTime {
-			a.assignSpareTrials()
+			a.assignSpareTrials(a.listRequiredTrials())
 		}
 		return false
 	default:

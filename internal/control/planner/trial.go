@@ -51,10 +51,10 @@ func (p *planner) isOnTrial(worker *Worker) bool {
 		(worker.PhaseDuration-overdueDrainTime).Seconds() <= slowReloadRatio*max(p.reloadTime, p.newReload(worker).getDuration())
 }
 
-// listTrialCandidates returns the smallest fast worker of each site whose required trial has not started.
+// listTrialCandidates returns the smallest fast worker of each of the sites with untriedIndexes whose trial has not started.
 // A trial that ends much later than such a worker's would, as that of a restarting worker, does not count.
-func (a allocator) listTrialCandidates() (candidates []*Worker) {
-	for _, index := range a.listRequiredTrials() {
+func (a allocator) listTrialCandidates(untriedIndexes []int) (candidates []*Worker) {
+	for _, index := range untriedIndexes {
 		timeLimit := a.getTrialTimeLimit(index)
 		trialSlots := a.sumSlots(func(worker *Worker) bool {
 			return worker.SiteIndex == index && a.isOnTrial(worker) && (worker.LoadDuration-worker.PhaseDuration).Seconds() <= timeLimit
@@ -90,7 +90,7 @@ func matchUntriedWorker(untriedIndexes ...int) func(*Worker) bool {
 
 // assignTrials gives Incoming one worker of each site that must try it, as far as Outgoing can spare them. It reports whether that has cut into Outgoing's margin.
 func (a allocator) assignTrials() (isShort bool) {
-	candidates, keptSlots := a.listTrialCandidates(), a.getProofKeptSlots()
+	candidates, keptSlots := a.listTrialCandidates(a.listRequiredTrials()), a.getProofKeptSlots()
 	candidateSlots := sumWorkerSlots(candidates)
 	switch remainingSlots := a.sumSlots(matchReady(Outgoing)) - candidateSlots; {
 	case remainingSlots >= keptSlots || len(candidates) == 0:
@@ -105,9 +105,9 @@ func (a allocator) assignTrials() (isShort bool) {
 	return isShort
 }
 
-// assignSpareTrials starts the trials that fit within Outgoing's margin, for a wave that cannot follow them at once.
-func (a allocator) assignSpareTrials() {
-	a.takeTrialWorkers(a.listTrialCandidates(), max(a.getProofKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams)))
+// assignSpareTrials starts the trials that fit within Outgoing's margin, for a wave that cannot follow them at once, or need not wait for them.
+func (a allocator) assignSpareTrials(untriedIndexes []int) {
+	a.takeTrialWorkers(a.listTrialCandidates(untriedIndexes), max(a.getProofKeptSlots(), a.newPreferredMargin().getSlots(a.totalStreams)))
 }
 
 func (a allocator) takeTrialWorkers(candidates []*Worker, keptSlots float64) {
@@ -120,6 +120,11 @@ func (a allocator) takeTrialWorkers(candidates []*Worker, keptSlots float64) {
 // It returns false if the ordinary plan applies, whose wave waits while plan.UntriedSiteIndexes is not empty.
 func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
 	isShort := a.assignTrials()
+	if a.IsRollback {
+		// Workers that are starting could otherwise take a site's whole share, and its first swap would follow the wave.
+		startingSlots := a.sumSlotsBySite(func(worker *Worker) bool { return worker.isPlanned(Outgoing) && !worker.isReady(Outgoing) })
+		a.assignSpareTrials(slices.DeleteFunc(a.listUntriedSites(), func(index int) bool { return startingSlots[index] == 0 }))
+	}
 	plan.UntriedSiteIndexes = a.listRequiredTrials()
 	if isShedding {
 		// Turns would prolong the refusals, so only the trials that have started count.
@@ -127,7 +132,7 @@ func (a allocator) planTrials(plan *Plan, isShedding bool) (isFinal bool) {
 		plan.UntriedSiteIndexes = slices.DeleteFunc(plan.UntriedSiteIndexes, func(index int) bool { return trialSlots[index] == 0 })
 		return false
 	}
-	if candidates := a.listTrialCandidates(); len(candidates) > 0 && len(a.Workers) > 1 {
+	if candidates := a.listTrialCandidates(plan.UntriedSiteIndexes); len(candidates) > 0 && len(a.Workers) > 1 {
 		a.startNextTurn(plan, candidates)
 		return true
 	}

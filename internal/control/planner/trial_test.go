@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -33,4 +35,13 @@ func TestSiteBelowItsShareStillTries(t *testing.T) {
 	}
 	f.Workers[5].Assignment, f.Workers[5].States, f.Sites[1].HasLoadedIncoming = Outgoing, f.Workers[6].States, true
 	require.Contains(t, f.listAssigned(), 4)
+}
+
+func TestRollbackSwapsAWorkerOfASiteWhoseShareIsStarting(t *testing.T) {
+	const workersPerSite, startingCount = 30, 12
+	f := newTestFleet(4, workersPerSite, 100, swapTime).withRollback().withLoad(0.65)
+	for index := range startingCount {
+		f.Workers[index].States[Outgoing], f.Workers[index].LoadDuration = StateVerified, 3*time.Minute
+	}
+	require.True(t, slices.ContainsFunc(f.listAssigned(), func(index int) bool { return index >= startingCount && index < workersPerSite }))
 }
