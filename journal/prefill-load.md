@@ -39,4 +39,7 @@ On the same 720 workers, only the routers were replaced, with 633cbcf1 and this 
 The fleet `overhead` of `test/cutover` has 36 workers and a like ratio of overhead to prefill. In virtual time, with one seed, its rollback fell from 8.7 to 7.1 s, and its p99 from 2.4 to 1.9 s.
 It preloads 12 workers before and after, so it reproduces the slower drains and not the limit of 20%. `TestNetworkAndQueuesDoNotCountAsPrefill` has that arithmetic.
 
+Fleets without that overhead gain nothing. In virtual time, the p99 at 65% went from 0.79 to 0.66 s, with one seed. At 85%, with three seeds, it was 4.1-4.9 s before and 4.3-4.9 s after,
+and the queue ended after 36, 28 and 31 s before and **41, 28 and 34 s** after. Whether that is a cost or noise was not settled.
+
 A test's engine sent an unmovable stream's first output a token interval early, which halved the measured prefill. The old sum hid that, because it ignored negative terms.
