@@ -191,8 +191,7 @@ func TestRequestThatStartsDuringAnEarlyActivationIsHeldUntilItsOutcome(t *testin
 			runWithFleet(t, func(t *testing.T, fleet *testFleet) {
 				fleet.addWorker("east", 8).SetVersions(stateReady, "v1", "v2")
 				east := fleet.addRouter("east", limitQueueToOne)
-				ttl := durationpb.New(routertest.LeaseTTL)
-				fleet.commitSecondEpoch(phaseReleasing, &controlv1.Grant{Expiry: ttl, NotBefore: ttl}, east)
+				fleet.pauseRouters(east)
 				var held []<-chan *testResponse
 				for _, body := range []string{streamedChat, unstreamedChat} {
 					held = append(held, east.startChat(body))

@@ -292,6 +292,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B560](B560-backlog-refuses-spilled-requests.md) | A site whose engines have a backlog refuses other sites' requests beside free slots | fixed |
 | [B630](B630-low-priority-fills-kv-memory.md) | Low priority fills the KV memory, and other requests spill and wait | fixed |
 | [B631](B631-returning-leaders-wave-drains-every-worker.md) | The wave of a returning leader drains every worker at once | fixed |
+| [B820](B820-starts-during-a-pause.md) | Requests that start during an early activation wait or fail needlessly | fixed |
 
 ## Engines and workers
 

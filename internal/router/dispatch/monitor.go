@@ -130,6 +130,8 @@ func (m *monitor) checkTimeouts(stream *Stream, desired *controlv1.DesiredState,
 		stream.abandonAttempt(retryTokenTimeout)
 	case idleDuration > traffic.StallThreshold && m.isHungOnReplacedVersion(stream, desired):
 		stream.abandonAttempt(retryRolledBack)
+	case m.isWithdrawn(stream):
+		stream.restartWithdrawn()
 	case client.isPinned() && now.Sub(client.lastOutputAt) > keepAliveInterval-sweepInterval:
 		client.lastOutputAt = now
 		client.sink.AppendKeepAlive()
@@ -158,6 +160,15 @@ func (m *monitor) isHungOnReplacedVersion(stream *Stream, desired *controlv1.Des
 	}
 	admission, err := m.lease.Admit(stream.getCohort())
 	return err == nil && admission.Digest != stream.getDigest()
+}
+
+// isWithdrawn reports whether an attempt that has no output yet began during a pause that has been canceled. The hold notices that for the others.
+func (m *monitor) isWithdrawn(stream *Stream) bool {
+	if !stream.needsHold || stream.state != stateStarting || stream.response.phase != phaseEmpty {
+		return false
+	}
+	admission, err := m.lease.Admit(stream.getCohort())
+	return err == nil && admission.Epoch < stream.response.label.Epoch
 }
 
 func isRolledBack(desired *controlv1.DesiredState, digest core.Digest) bool {

@@ -23,7 +23,7 @@ const trialWaitTimeout = 30 * time.Second
 // retryState is the state of a stream's search for an upstream that serves it. A token resets it.
 type retryState struct {
 	budget retry.Budget
-	// pausedAt is when admission was found paused, or zero if the latest admission was not.
+	// pausedAt is when admission was found paused, or zero if the latest admission was not, or has led to an attempt.
 	pausedAt time.Time
 	// excluded is the upstreams that were tried since the stream last waited.
 	excluded        []*upstream
@@ -68,6 +68,7 @@ func (s *Stream) route() {
 	key = s.startAttempt(key, now)
 	switch {
 	case s.state == stateStarting:
+		s.retry.pausedAt = time.Time{}
 		return
 	case s.retry.engineError != nil && s.retry.engineError.end.GetStatus() != 0:
 		s.forwardEngineError(s.retry.engineError)
@@ -123,7 +124,8 @@ func (s *Stream) admit(now time.Time) (isAdmitted bool) {
 	minEpoch := core.Epoch(s.request.GetMinEpoch())
 	if errors.Is(err, lease.ErrPaused) {
 		// A request that starts now has its first token at the activation, and uses the new version's workers half a second sooner.
-		if s.retry.pausedAt = now; !admission.IsHeld || admission.Epoch < minEpoch {
+		// A retry waits, because it may need another site.
+		if s.retry.pausedAt = now; !admission.IsHeld || admission.Epoch < minEpoch || s.retry.budget.HasFailed() {
 			s.waitForActivation()
 			return false
 		}
@@ -154,7 +156,7 @@ func (s *Stream) waitForActivation() {
 	s.services.scheduler.enqueue(s, &s.queueEntry, position)
 }
 
-// restartWithdrawn discards the held response of an attempt that began during a pause, and admits the stream again.
+// restartWithdrawn discards an attempt that began during a pause, with any held response, and admits the stream again.
 func (s *Stream) restartWithdrawn() {
 	s.attempt.sample.End(controlv1.AttemptOutcome_ATTEMPT_OUTCOME_UNSPECIFIED)
 	s.attempt.cancel()
@@ -283,7 +285,7 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 		promptHash: s.request.GetPromptHash(), blockHashes: s.request.GetBlockHashes(), promptSize: s.countPrefillBytes(),
 		needsIsolation: s.request.GetNeedsIsolation(), mayUsePeer: !s.isFromPeer || s.mayRelay, mayUseRelay: !s.isFromPeer, isRetry: s.retry.budget.HasFailed(),
 		hasFailedAtPeer: s.retry.hasFailedAtPeer, avoidsDraining: s.retry.avoidsDraining, excluded: s.retry.excluded, maxRoundTrip: math.MaxInt64,
-		keyHash: s.request.GetKeyHash(), rank: s.getSlotQueue().GetRank(), peerRefusedAt: s.retry.peerRefusedAt, region: s.getRegion(),
+		keyHash: s.request.GetKeyHash(), rank: s.getSlotQueue().GetRank(), peerRefusedAt: s.retry.peerRefusedAt, region: s.getRegion(), isPaused: s.isPaused(),
 	}
 	switch {
 	case isLowPriority(s.request):
@@ -293,9 +295,6 @@ func (s *Stream) newSlotRequest(now time.Time) *slotRequest {
 	case s.queueEntry.IsQueued() || len(s.retry.excluded) > 0:
 		// A refusal must come back before the deadline, except from the first attempt.
 		request.maxRoundTrip = s.retry.budget.GetDeadline().Sub(now)
-	}
-	if s.isPaused() {
-		request.mayUsePeer, request.mayUseRelay = false, false // A peer may not know of the pause yet.
 	}
 	if s.retry.isPeerMigration {
 		request.isPeerMigration = true

@@ -165,6 +165,9 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 	// No request may time out beside a free slot because of an estimate.
 	request.waitsForPrefill = request.waitsForPrefill && request.now.Sub(position.StartedAt) < s.queue.GetTimeout(request.now)/2
 	chosen := s.choosePreferredLocked(request)
+	if request.isPaused && chosen.upstream == nil {
+		return attempt{}
+	}
 	if chosen.upstream == nil && !chosen.isBusy {
 		chosen = s.workers.chooseLastResort(request)
 	}
@@ -199,6 +202,9 @@ func (s *scheduler) choosePreferredLocked(request *slotRequest) placement {
 	chosen := s.workers.chooseHealthyWorker(request)
 	if chosen.upstream != nil && (!chosen.isSaturated || request.purpose != spill.PurposeStart) {
 		return chosen
+	}
+	if request.isPaused {
+		return placement{}
 	}
 	if peer := s.peers.choosePeer(request, request.purpose); peer != nil {
 		return placement{upstream: peer}

@@ -41,6 +41,8 @@ type slotRequest struct {
 	needsIsolation, mayUsePeer, mayUseRelay, isRetry, hasFailedAtPeer, avoidsDraining bool
 	// isMigration is also set with spill.PurposeLowPriority. isPeerMigration means that another site has sent it.
 	isMigration, isPeerMigration bool
+	// isPaused permits only a healthy worker that is not saturated. A peer may not know of the pause yet, and the request can use one after it.
+	isPaused bool
 	// precedesQueue means that a migration may take a slot for which new requests wait.
 	precedesQueue bool
 	// Of a new stream, at most one is set. mayBeUnmovable means that only an engine can tell.
