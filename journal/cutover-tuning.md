@@ -75,6 +75,10 @@ Cells have the median and p99 first token, and the end of the queue from the com
 | The need includes the queue | 3.03; 4.94; 37 | 3.60; 5.51; 47 | 3.49; 5.38; 43 |
 | One reference worker | 2.37; 4.34; 31 | 3.02; 5.19; 36 | 2.82; 4.83; 35 |
 | Short prompts overtake | 2.05; 4.27; 27 | 2.64; 4.88; 35 | 2.38; 4.76; 31 |
+| All changes to the rollback too | 1.98; 4.30; 29 | 2.43; 4.80; 31 | 2.20; 4.61; 31 |
+| All changes, but two reference workers | 2.56; 4.64; 34 | 3.19; 5.27; 42 | 3.00; 5.31; 37 |
+
+The scenario's traffic is 85% of 34 workers, and so 82.5% of the 35 that now serve. **At a true 85%, the last row, two seeds of three still miss 35 s.** The limit there is 23 s.
 
 ## What was rejected, and wrong guesses
 

@@ -53,6 +53,13 @@ func newOverheadOptions() fleetOptions {
 	return options
 }
 
+// newLargeWorkerOptions returns two sites of 15 workers with the slots, the prefill and the load of scenarios/hosts/full-size.yaml. A run takes about 10 minutes.
+func newLargeWorkerOptions() fleetOptions {
+	options := newLargeSiteOptions(0)
+	options.siteCount, options.workerCount, options.slotCount, options.prefillRate, options.requestRate = 2, 15, 906, 212_963, 28*55.6
+	return options
+}
+
 // rollbackResult has times from the command.
 type rollbackResult struct {
 	// duration ends when every site has returned a token of the new epoch from one of its own workers.
@@ -148,7 +155,7 @@ func TestMeasureRollbacks(t *testing.T) {
 	for name, options := range map[string]fleetOptions{
 		"main-job": newMainJobOptions(12), "6-sites": newMainJobOptions(6),
 		"65-percent": newLargeSiteOptions(0.65), "85-percent": newLargeSiteOptions(0.85), "93-percent": newLargeSiteOptions(0.93),
-		"overhead": newOverheadOptions(), "regions": newRegionalOptions(),
+		"overhead": newOverheadOptions(), "regions": newRegionalOptions(), "large-workers": newLargeWorkerOptions(),
 	} {
 		for index := range uint64(*seedCount) {
 			seeded := options
