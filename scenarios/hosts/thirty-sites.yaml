@@ -32,13 +32,31 @@ timeline:
   - {name: restarts, every: 1s, for: 1s, until: last-status.start, role: worker, count: 2, fault: {kind: crash}}
 
   # One change of the registry each second, of which half are in the busy site.
-  - {name: drains, at: 65s, until: 95s, every: 4s, command: [node, drain, site2-worker1]}
-  - {name: far-drains, at: 66s, until: 96s, every: 4s, command: [node, drain, site20-worker1]}
-  - {name: undrains, at: 67s, until: 97s, every: 4s, command: [node, undrain, site2-worker1]}
-  - {name: far-undrains, at: 68s, until: 98s, every: 4s, command: [node, undrain, site20-worker1]}
-  - {name: status, at: 100s, until: 110s, every: 3s, command: [status]}
+  - {name: change-1, at: 65s, command: [node, drain, site2-worker1]}
+  - {name: change-2, at: 66s, command: [node, drain, site20-worker1]}
+  - {name: change-3, at: 67s, command: [node, drain, site2-worker2]}
+  - {name: change-4, at: 68s, command: [node, drain, site20-worker2]}
+  - {name: change-5, at: 69s, command: [node, drain, site2-worker3]}
+  - {name: change-6, at: 70s, command: [node, drain, site20-worker3]}
+  - {name: change-7, at: 71s, command: [node, drain, site2-worker4]}
+  - {name: change-8, at: 72s, command: [node, drain, site20-worker4]}
+  - {name: change-9, at: 73s, command: [node, drain, site2-worker5]}
+  - {name: change-10, at: 74s, command: [node, drain, site20-worker5]}
+  - {name: change-11, at: 75s, command: [node, undrain, site2-worker1]}
+  - {name: change-12, at: 76s, command: [node, undrain, site20-worker1]}
+  - {name: change-13, at: 77s, command: [node, undrain, site2-worker2]}
+  - {name: change-14, at: 78s, command: [node, undrain, site20-worker2]}
+  - {name: change-15, at: 79s, command: [node, undrain, site2-worker3]}
+  - {name: change-16, at: 80s, command: [node, undrain, site20-worker3]}
+  - {name: change-17, at: 81s, command: [node, undrain, site2-worker4]}
+  - {name: change-18, at: 82s, command: [node, undrain, site20-worker4]}
+  - {name: change-19, at: 83s, command: [node, undrain, site2-worker5]}
+  - {name: change-20, at: 84s, command: [node, undrain, site20-worker5]}
+  - {name: status-1, at: 90s, command: [status]}
+  - {name: status-2, at: 93s, command: [status]}
+  - {name: status-3, at: 96s, command: [status]}
 
-  - {name: release, at: 115s, rollout: {version: v2, bandwidth: 1.6Mbit}}
+  - {name: release, at: 100s, rollout: {version: v2, bandwidth: 1.6Mbit}}
   # Streams last up to 90 s, so the old version has left almost every engine by then.
   - {name: late-undo, at: release.start + 130s, rollback: {}}
 
@@ -54,8 +72,8 @@ timeline:
   - {name: control-loss, at: undo.start + 30s, for: 25s, targets: [control1, control2, control3], fault: {kind: silent_crash}}
   - {name: last-status, at: control-loss.end + 15s, command: [status]}
 windows:
-  - {name: steady, from: 35s, to: drains.start, sites: [site2]}
-  - {name: registry-changes, from: drains.start, to: 97s, sites: [site2], baseline: steady, max_p99_increase: 20ms}
+  - {name: steady, from: 35s, to: change-1.start, sites: [site2]}
+  - {name: registry-changes, from: change-1.start, to: 86s, sites: [site2], baseline: steady, max_p99_increase: 20ms}
   - {name: release, from: release.start, to: late-undo.start}
   - {name: release-cutover, from: release.end - 10s, to: release.end + 20s, sites: [site2]}
   - {name: late-undo, from: late-undo.start, to: faulty.start}

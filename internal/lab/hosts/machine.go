@@ -152,5 +152,5 @@ func (n *localNode) hasExited() bool {
 	}
 	defer n.mutex.Unlock()
 	_, exists := n.daemon.readStatus()
-	return !exists && n.faultCounts[fault.Crash] == 0
+	return !exists && n.faultCounts[fault.Crash]+n.faultCounts[fault.SilentCrash] == 0
 }
