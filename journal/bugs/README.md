@@ -406,6 +406,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B643](B643-modified-disk-copy-replaces-memory-copy.md) | A modified file on the disk replaces the intact copy in memory | fixed |
 | [B644](B644-write-during-the-write-back.md) | A write to a file during its write-back is found only at the next load or scrub | fixed |
 | [B760](B760-locking-exhausts-memory.md) | A worker that lacks the memory for a copy locks the files instead, and is killed | fixed |
+| [B841](B841-silent-bucket-response-fails-a-push.md) | One silent response of a bucket fails a push | fixed |
 
 ## Operator tools
 

@@ -29,6 +29,8 @@ const (
 	// These outlast about 30 s of throttling. AWS_MAX_ATTEMPTS replaces the count.
 	maxRequestAttempts = 12
 	maxRequestBackoff  = 3 * time.Second
+	// readTimeout replaces a silent connection before a push's default stall timeout of 30 s.
+	readTimeout = 20 * time.Second
 )
 
 // bucketClient is an S3 client for one bucket.
@@ -56,7 +58,7 @@ func newBucketClient(ctx context.Context, bucket string, options ...func(*config
 	client.Client = s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.UsePathStyle = style == "path" || style == "auto" && o.BaseEndpoint != nil
 		if buildable, isBuildable := o.HTTPClient.(*awshttp.BuildableClient); isBuildable {
-			o.HTTPClient = buildable.WithTransportOptions(func(transport *http.Transport) {
+			o.HTTPClient = buildable.WithReadTimeout(readTimeout).WithTransportOptions(func(transport *http.Transport) {
 				transport.DialContext = resolver.Default.NewDialFunc(buildable.GetDialer())
 				// The default of 10 would close most connections between their requests.
 				transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxPageCount, maxPageCount

@@ -300,3 +300,26 @@ func TestThrottledReadIsRetried(t *testing.T) {
 	}
 	store.getLastRequest(t)
 }
+
+func TestSilentResponseIsRepeatedBeforeAPushStalls(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	store := startMockStore(t, 1000)
+	t.Setenv("AWS_ENDPOINT_URL", store.server.URL)
+	var requestCount atomic.Int64
+	store.serveObject = func(w http.ResponseWriter, r *http.Request) {
+		if requestCount.Add(1) > 1 {
+			store.serveRange(w, r)
+			return
+		}
+		_, _ = w.Write(store.content[:500])
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	storage, err := Open(ctx, "s3://models/v1")
+	require.NoError(t, err)
+	content := make([]byte, len(store.content))
+	require.NoError(t, storage.ReadAt("tokenizer.json", manifest.Revision{Size: int64(len(content))}, content, 0))
+	require.Equal(t, store.content, content)
+}
