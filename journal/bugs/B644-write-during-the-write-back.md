@@ -19,7 +19,8 @@ The worker's own writes change the same metadata.
 ## Fix
 
 Within a second of a file's last write, the write-back loop records its metadata, and then hashes it. A corrupt block is written again. The memory
-is released only while every file has such metadata, unchanged, and the engine's later checks compare with it. This also finds a disk that corrupts writes.
+is released only while every file has such metadata, unchanged, and the engine's later checks compare with it. The hash usually reads the page cache, so it
+finds bytes that were corrupted on their way there, but not those that the device corrupts.
 
 ## Rejected options
 
