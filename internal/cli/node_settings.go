@@ -60,12 +60,17 @@ func checkNotProvisioned(command *cobra.Command, control *client.Client, names [
 	return nil
 }
 
+// hasSettings reports whether worker runs the settings with hash, and would keep them at a restart.
+func hasSettings(worker *controlv1.NodeStatus, hash string) bool {
+	return worker.GetProcess().GetSettingsHash() == hash && !worker.GetProcess().GetHasPendingSettings()
+}
+
 // hasOtherSettings is false for a worker that the fleet directory does not describe.
 func hasOtherSettings(expected provision.ExpectedWorkers, worker *controlv1.NodeStatus) bool {
 	member := controlapi.GetStatusMember(worker)
 	member.SlotCount = int(worker.GetSlots())
 	goal, isDescribed := expected.FindWorker(member, worker.GetJoined())
-	return isDescribed && (goal.SettingsHash != worker.GetProcess().GetSettingsHash() || goal.Member != member)
+	return isDescribed && (!hasSettings(worker, goal.SettingsHash) || goal.Member != member)
 }
 
 // findDifferingWorkers returns the running workers whose settings are not the fleet
@@ -73,7 +78,7 @@ func hasOtherSettings(expected provision.ExpectedWorkers, worker *controlv1.Node
 func findDifferingWorkers(command *cobra.Command, nodes []*controlv1.NodeStatus) map[string]bool {
 	workers := slices.DeleteFunc(slices.Clone(nodes), func(node *controlv1.NodeStatus) bool { return node.GetProcess() == nil })
 	commonHash := findMostCommonSettings(workers)
-	isDifferent := func(worker *controlv1.NodeStatus) bool { return worker.GetProcess().GetSettingsHash() != commonHash }
+	isDifferent := func(worker *controlv1.NodeStatus) bool { return !hasSettings(worker, commonHash) }
 	if cluster, err := cliutil.LoadCluster(command); err == nil && cluster.FleetDirectory != "" {
 		expected, err := provision.LoadExpectedWorkers(cluster.FleetDirectory)
 		if err == nil {

@@ -344,6 +344,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B780](B780-overhead-counts-as-prefill.md) | The network's delay counts as prefill, so a large fleet preloads only 20% of its workers | fixed |
 | [B781](B781-large-fleet-returns-its-references.md) | A large fleet gives up its reference engines for 0.3% of its slots | fixed |
 | [B782](B782-starting-workers-take-a-sites-preload.md) | In a rollback, workers that are starting take their site's whole preload | fixed |
+| [B840](B840-reverted-settings-stay-installed.md) | Reverted settings stay installed after `node update --no-restart` | fixed |
 
 ## Models and storage
 

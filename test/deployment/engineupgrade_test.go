@@ -92,3 +92,17 @@ func TestEngineUpgradeAndItsRollbackRestartNoWorker(t *testing.T) {
 	require.Equal(t, processIDs, w.RunScript(listProcesses))
 	stopTraffic()
 }
+
+func TestUpdateReplacesAnInstalledFileAfterItsSettingsAreReverted(t *testing.T) {
+	w := installSleepingFleet(t)
+	const countEditedFiles = "cat machines/*-worker-*/etc/gulmora/worker/config.yaml | grep -c stop_timeout || true"
+	const original, edited = "    openai:\n", "    openai:\n      stop_timeout: 1s\n"
+	editSettings(w, original, edited)
+	require.Contains(t, w.RunScript("! gulmora node update --no-restart"), "remaining: 3")
+	require.Equal(t, "3\n", w.RunScript(countEditedFiles))
+
+	editSettings(w, edited, original)
+	require.Contains(t, w.RunScript("gulmora node update --no-restart"), "updated: 3, failed: 0")
+	require.Equal(t, "0\n", w.RunScript(countEditedFiles))
+	require.NotContains(t, w.RunScript("gulmora node list"), "differs")
+}

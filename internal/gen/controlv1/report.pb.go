@@ -1139,10 +1139,12 @@ type Process struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Hashes of the executable file, and of the configuration file's settings.
-	BinaryHash    string `protobuf:"bytes,2,opt,name=binary_hash,json=binaryHash,proto3" json:"binary_hash,omitempty"`
-	SettingsHash  string `protobuf:"bytes,3,opt,name=settings_hash,json=settingsHash,proto3" json:"settings_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BinaryHash   string `protobuf:"bytes,2,opt,name=binary_hash,json=binaryHash,proto3" json:"binary_hash,omitempty"`
+	SettingsHash string `protobuf:"bytes,3,opt,name=settings_hash,json=settingsHash,proto3" json:"settings_hash,omitempty"`
+	// The configuration file now has other settings, which a restart would apply.
+	HasPendingSettings bool `protobuf:"varint,295,opt,name=has_pending_settings,json=hasPendingSettings,proto3" json:"has_pending_settings,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
@@ -1194,6 +1196,13 @@ func (x *Process) GetSettingsHash() string {
 		return x.SettingsHash
 	}
 	return ""
+}
+
+func (x *Process) GetHasPendingSettings() bool {
+	if x != nil {
+		return x.HasPendingSettings
+	}
+	return false
 }
 
 var File_gulmora_control_v1_report_proto protoreflect.FileDescriptor
@@ -1304,12 +1313,13 @@ const file_gulmora_control_v1_report_proto_rawDesc = "" +
 	"readySlots\"K\n" +
 	"\x06Binary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12'\n" +
-	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"q\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"\xa4\x01\n" +
 	"\aProcess\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x1f\n" +
 	"\vbinary_hash\x18\x02 \x01(\tR\n" +
 	"binaryHash\x12#\n" +
-	"\rsettings_hash\x18\x03 \x01(\tR\fsettingsHash*\xb3\x01\n" +
+	"\rsettings_hash\x18\x03 \x01(\tR\fsettingsHash\x121\n" +
+	"\x14has_pending_settings\x18\xa7\x02 \x01(\bR\x12hasPendingSettings*\xb3\x01\n" +
 	"\fVersionState\x12\x1d\n" +
 	"\x19VERSION_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14VERSION_STATE_FAILED\x10\x01\x12\x1a\n" +

@@ -9,12 +9,14 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node"
 	"github.com/gulmora/gulmora/internal/node/fingerprint"
 	"github.com/gulmora/gulmora/internal/worker"
@@ -27,11 +29,10 @@ const catalogPollInterval = time.Second
 // Only that file can name a program: a release or an operator's credential cannot.
 type catalogWatcher struct {
 	path string
-	// running has a Catalog.
+	// running has a Catalog, if its engine has commands.
 	running Config
 	logger  *slog.Logger
-	// setSettingsHash is called when the worker has every setting of the edited file.
-	setSettingsHash func(hash string)
+	process *atomic.Pointer[controlv1.Process]
 }
 
 // followSettings describes the process of the worker self, and keeps the engine commands of config current until stop is called.
@@ -45,13 +46,9 @@ func followSettings(ctx context.Context, self *node.Node, config *Config, config
 	var watching sync.WaitGroup
 	if config.Worker.Engine.Type == worker.EngineOpenAI {
 		config.Worker.Engine.OpenAI.Catalog = new(openai.Catalog)
-		watcher := catalogWatcher{path: configPath, running: *config, logger: self.Logger, setSettingsHash: func(hash string) {
-			updated := proto.CloneOf(process)
-			updated.SettingsHash = hash
-			self.Process.Store(updated)
-		}}
-		watching.Go(func() { watcher.run(ctx) })
 	}
+	watcher := catalogWatcher{path: configPath, running: *config, logger: self.Logger, process: &self.Process}
+	watching.Go(func() { watcher.run(ctx) })
 	return func() { cancel(); watching.Wait() }
 }
 
@@ -61,22 +58,38 @@ func (w catalogWatcher) run(ctx context.Context) {
 	for backoff.Sleep(ctx, catalogPollInterval) == nil {
 		content, _ := os.ReadFile(w.path) // An unreadable file changes nothing.
 		if len(content) > 0 && bytes.Equal(content, previous) && !bytes.Equal(content, applied) {
-			if err := w.applyContent(content); err != nil {
-				w.logger.Warn("the edited configuration file is ignored", "path", w.path, "error", err)
-			}
+			w.applyContent(content)
 			applied = content
 		}
 		previous = content
 	}
 }
 
-func (w catalogWatcher) applyContent(content []byte) error {
+// applyContent also reports settings that the worker lacks. `node update` would otherwise leave them in the file after the operator has reverted them.
+func (w catalogWatcher) applyContent(content []byte) {
+	isComplete, err := w.adoptCommands(content)
+	hash, _ := fingerprint.HashSettings(content) // adoptCommands has the same error.
+	process := proto.CloneOf(w.process.Load())
+	if isComplete {
+		process.SettingsHash = hash
+	}
+	process.HasPendingSettings = hash != process.GetSettingsHash()
+	w.process.Store(process)
+	if err != nil {
+		w.logger.Warn("the edited configuration file is ignored", "path", w.path, "error", err)
+	} else if process.GetHasPendingSettings() {
+		w.logger.Warn("the configuration file has changes that need a restart", "path", w.path)
+	}
+}
+
+// adoptCommands reports whether the worker then has every setting of content.
+func (w catalogWatcher) adoptCommands(content []byte) (isComplete bool, _ error) {
 	edited, before := DefaultConfig(), w.running.Worker.Engine.OpenAI.GetCurrent()
-	if err := yamlfile.Decode(content, &edited); err != nil {
-		return err
+	if err := yamlfile.Decode(content, &edited); err != nil || before.Catalog == nil {
+		return false, err
 	}
 	if err := before.UpdateCatalog(edited.Worker.Engine.OpenAI); err != nil {
-		return err
+		return false, err
 	}
 	current := w.running.Worker
 	current.Engine.OpenAI = before.GetCurrent()
@@ -84,13 +97,5 @@ func (w catalogWatcher) applyContent(content []byte) error {
 		w.logger.Info("engine commands reloaded", "commands", slices.Sorted(maps.Keys(current.Engine.OpenAI.Commands)))
 	}
 	current.Engine.OpenAI.Catalog = nil
-	if !reflect.DeepEqual(current, edited.Worker) || w.running.Node.LogLevel != edited.Node.LogLevel {
-		w.logger.Warn("the configuration file has changes that need a restart", "path", w.path)
-		return nil
-	}
-	hash, err := fingerprint.HashSettings(content)
-	if err == nil {
-		w.setSettingsHash(hash)
-	}
-	return err
+	return reflect.DeepEqual(current, edited.Worker) && w.running.Node.LogLevel == edited.Node.LogLevel, nil
 }

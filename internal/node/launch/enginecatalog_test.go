@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core/bubble"
 	"github.com/gulmora/gulmora/internal/file/yamlfile"
+	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/node/fingerprint"
 	"github.com/gulmora/gulmora/internal/worker/engine/openai"
 )
@@ -21,10 +22,11 @@ func TestWorkerAdoptsNewEngineCommandsAndNeverRedefinesOne(t *testing.T) {
 		worker: {engine: {type: openai, openai: {command: [old, "{directory}", "{port}"]`
 	const next = `, commands: {next: [new, "{directory}", "{port}"]}`
 	bubble.Run(t, func(t *testing.T) {
-		var settingsHash atomic.Value
+		var process atomic.Pointer[controlv1.Process]
+		process.Store(&controlv1.Process{SettingsHash: "initial"})
 		watcher := catalogWatcher{
 			path: filepath.Join(t.TempDir(), "config.yaml"), running: DefaultConfig(), logger: slog.New(slog.DiscardHandler),
-			setSettingsHash: func(hash string) { settingsHash.Store(hash) },
+			process: &process,
 		}
 		require.NoError(t, yamlfile.Decode([]byte(base+"}}}}"), &watcher.running))
 		engine := &watcher.running.Worker.Engine.OpenAI
@@ -36,7 +38,7 @@ func TestWorkerAdoptsNewEngineCommandsAndNeverRedefinesOne(t *testing.T) {
 			require.NoError(t, os.WriteFile(watcher.path, content, 0o600))
 			time.Sleep(pollCount * catalogPollInterval)
 			hash, _ := fingerprint.HashSettings(content)
-			return hash == settingsHash.Load()
+			return hash == process.Load().GetSettingsHash()
 		}
 
 		require.False(t, writeKeys(`, commands: {next: [partial, "{directory}", "{port}"]}`, 1))
@@ -49,10 +51,13 @@ func TestWorkerAdoptsNewEngineCommandsAndNeverRedefinesOne(t *testing.T) {
 		require.True(t, writeKeys(next, 2))
 		require.Empty(t, engine.GetCurrent().AllowedArguments)
 
-		for _, keys := range []string{`, commands: {next: [other, "{directory}", "{port}"]}`, "", next + ", stop_timeout: 1s"} {
+		for _, keys := range []string{`, commands: {next: [other, "{directory}", "{port}"]}`, "", next + ", stop_timeout: 1s", ", commands: ["} {
 			require.False(t, writeKeys(keys, 2), keys)
+			require.True(t, process.Load().GetHasPendingSettings(), keys)
 			require.Equal(t, "new", engine.GetCurrent().Commands["next"][0])
 			require.Equal(t, openai.DefaultConfig().StopTimeout, engine.GetCurrent().StopTimeout)
 		}
+		require.True(t, writeKeys(next, 2))
+		require.False(t, process.Load().GetHasPendingSettings())
 	})
 }

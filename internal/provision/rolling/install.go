@@ -52,7 +52,8 @@ func Install(ctx context.Context, fleet Fleet, options Options) (Result, error) 
 func waitForAdoption(ctx context.Context, fleet Fleet, options Options, result *Result) error {
 	for deadline := time.Now().Add(adoptionTimeout); len(result.Remaining) > 0; {
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%d workers, such as %s, have not adopted their settings after %v: only new engine commands and allowed_arguments need no restart",
+			return fmt.Errorf("%d workers, such as %s, have not adopted their settings after %v: only new engine commands and allowed_arguments need no restart. "+
+				"Their next start applies the installed files, so run `gulmora node update`, or revert the settings and repeat this command",
 				len(result.Remaining), result.Remaining[0], adoptionTimeout)
 		}
 		if err := backoff.Sleep(ctx, pollInterval); err != nil {
