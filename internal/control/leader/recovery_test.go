@@ -14,6 +14,7 @@ import (
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -130,6 +131,26 @@ func TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows(t *testing.T) {
 	requireAbout(t, 0, f.runUntilRecovered())
 	require.Greater(t, f.getStatus().GetEpoch(), uint64(4))
 	require.Equal(t, "v2", f.getStatus().GetVersion())
+}
+
+func TestRecoveryWaitsForAnUnregisteredWorkerThatBacksOff(t *testing.T) {
+	f := newFleet(t, true)
+	backup := f.takeBackup()
+	f.execute(startV2)
+	f.runUntilState("active")
+	f.runFor(time.Second)
+	lastRecord := controlapi.AdvanceEpochRecord(nil, f.sites[0].holder.GetDesiredState(), "joined")
+	for _, s := range f.sites {
+		s.restartRouter(nil)
+	}
+	f.restoreBackup(backup)
+	for _, s := range f.sites {
+		f.reportWorkerRecords(s, &controlv1.EpochRecord{})
+	}
+	f.runFor(30 * time.Second)
+	f.RecordWatch("joined", &controlv1.WatchRequest{EpochRecord: lastRecord})
+	f.runUntilRecovered()
+	expectedfailure.Run(t, "B882", func(t require.TestingT) { require.Equal(t, "v2", f.getStatus().GetVersion()) })
 }
 
 func TestOperatorEndsTheWaitForALostControlNode(t *testing.T) {
