@@ -57,7 +57,7 @@ A router judges offers only after 3 s with a lease of its own. Before that rule,
 | Workers without a router | Five whole registries every 2 s | All five get the worker's record, and answer in turns |
 | The group's own links | A handshake was abandoned after 2.25 s, and begun again | That limit applies to TCP alone |
 
-A router also runs at most 16 handshakes at once. A slot is taken after TCP has connected, and for at most 1 s, so neither dead nor frozen peers delay the others.
+A router also runs at most 16 handshakes at once. A slot is taken after TCP has connected, and for at most 1 s, so dead peers delay no others, and frozen ones little ([B900](bugs/B900-silent-sites-fill-the-handshake-window.md)).
 
 What each change gains was only bracketed, in single runs on 2 cores. With 8 sites of 15 nodes, all of them but the renewals' and the group's own left the fleet without a link after 70 s, and so did adding the renewals'.
 With 5 sites, the old code had no leader after 60 s; with the renewals' change the fleet had all 650 links, but its leases still lapsed, because even its idle load needs more than 2 cores.

@@ -113,7 +113,7 @@ func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol
 	if isRemote {
 		limiter = d.remoteHandshakes
 	}
-	release, err := limiter.acquireSlot(ctx)
+	release, err := limiter.acquireSlot(ctx, member.Site)
 	if err != nil {
 		_ = socket.Close()
 		return nil, newDialError(member, err)
@@ -132,8 +132,8 @@ func (d *Dialer) DialStreaming(ctx context.Context, member core.Member, protocol
 	return d.runHandshake(ctx, member, socket, rawsocket.Wrap(socket), []string{protocol})
 }
 
-// HasWaitingRemoteHandshakes reports whether a call of DialStreaming to another site is waiting for its turn.
-func (d *Dialer) HasWaitingRemoteHandshakes() bool { return d.remoteHandshakes.hasWaiters() }
+// HasWaitingRemoteHandshakes reports whether a call of DialStreaming is waiting for its turn, to another site with which no handshake is open.
+func (d *Dialer) HasWaitingRemoteHandshakes() bool { return d.remoteHandshakes.hasWaitingSite() }
 
 func newDialError(member core.Member, cause error) error {
 	return fmt.Errorf("connect to %s %s: %w", member.Role, member.Name, cause)

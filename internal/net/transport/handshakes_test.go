@@ -2,12 +2,15 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/backoff"
 	"github.com/gulmora/gulmora/internal/core/bubble"
 )
 
@@ -17,7 +20,7 @@ func TestHandshakesTakeTurnsAndFrozenPeersYield(t *testing.T) {
 		acquireSlots := func(count int) (release func()) {
 			for range count {
 				var err error
-				release, err = limiter.acquireSlot(t.Context())
+				release, err = limiter.acquireSlot(t.Context(), "remote")
 				require.NoError(t, err)
 			}
 			return release
@@ -39,7 +42,7 @@ func runHandshakes(t *testing.T, limiter *handshakeLimiter, count int, duration 
 	startedAt := time.Now()
 	for range count {
 		handshakes.Go(func() {
-			if release, err := limiter.acquireSlot(t.Context()); err == nil {
+			if release, err := limiter.acquireSlot(t.Context(), "remote"); err == nil {
 				time.Sleep(duration)
 				release()
 			}
@@ -63,14 +66,40 @@ func TestHandshakeWindowFollowsTheirDuration(t *testing.T) {
 func TestCanceledHandshakeLeavesTheQueue(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		limiter := newHandshakeLimiter(1)
-		release, err := limiter.acquireSlot(t.Context())
+		release, err := limiter.acquireSlot(t.Context(), "remote")
 		require.NoError(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		_, err = limiter.acquireSlot(ctx)
+		_, err = limiter.acquireSlot(ctx, "other")
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.False(t, limiter.hasWaiters())
+		require.False(t, limiter.hasWaitingSite())
 		release()
 		require.Zero(t, runHandshakes(t, limiter, 2, time.Millisecond))
+	})
+}
+
+func TestSilentSitesDoNotDelayHandshakesWithOthers(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const silentSiteCount, routerCount = 6, 10
+		limiter := newHandshakeLimiter(minRemoteHandshakeCount)
+		var redials sync.WaitGroup
+		defer redials.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for index := range silentSiteCount * routerCount {
+			redials.Go(func() {
+				for ctx.Err() == nil {
+					if release, err := limiter.acquireSlot(ctx, core.SiteName(fmt.Sprint("silent", index%silentSiteCount))); err == nil {
+						_ = backoff.Sleep(ctx, handshakeTimeout)
+						release()
+					}
+				}
+			})
+		}
+		for range 10 {
+			time.Sleep(7300 * time.Millisecond)
+			require.False(t, limiter.hasWaitingSite(), "the backlog of silent sites postpones the replacement of frozen peers")
+			require.LessOrEqual(t, runHandshakes(t, limiter, 1, 250*time.Millisecond), maxHandshakeHold)
+		}
 	})
 }
