@@ -87,6 +87,7 @@ func (s *stager) directRelay(order *stagingOrder) {
 	s.transfers.SetDesiredState(relay.DesiredState{
 		Upcoming:           listNewerDigests(order.desired),
 		Members:            s.members.List(order.desired.Registry),
+		RemovalsRevoke:     order.desired.GetClusterVersion() >= core.ClusterVersion6,
 		Digests:            digests,
 		ExpectedBytes:      controlapi.GetNewestVersion(order.desired).GetSizeBytes(),
 		SiteBandwidthLimit: units.Bandwidth(order.desired.SiteBandwidthLimit),

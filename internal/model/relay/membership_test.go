@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,9 @@ import (
 
 	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/model/relay"
+	"github.com/gulmora/gulmora/internal/model/relay/scheduler"
+	"github.com/gulmora/gulmora/internal/model/synthetic"
+	"github.com/gulmora/gulmora/internal/node/nodetest"
 )
 
 func TestRemovedNodeReceivesNoVersion(t *testing.T) {
@@ -30,4 +34,26 @@ func TestRemovedNodeReceivesNoVersion(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The source's members have only the first workers of the site "large", so they cannot show whether another was removed.
+func TestUnlistedWorkerOfALargeSiteIsServedOnlyIfRemovalsRevoke(t *testing.T) {
+	nodetest.RunInMemory(t, func(t *testing.T, nodes *nodetest.Fleet) {
+		fleet := &testFleet{t: t, factory: nodes, model: generateModel(t, synthetic.Options{Size: modelBytes, Seed: 1}, 0)}
+		source, unlisted := fleet.addNode("source", core.RoleWorker, "small"), fleet.addNode("unlisted", core.RoleWorker, "large")
+		source.storeModel(fleet.model)
+		digest := fleet.model.manifest.Digest()
+		sourceState := relay.DesiredState{Digests: []core.Digest{digest}, Members: []core.Member{source.member}}
+		for index := range scheduler.MaxRemoteWorkerCount {
+			sourceState.Members = append(sourceState.Members, core.Member{Name: core.NodeName(fmt.Sprint("listed", index)), Role: core.RoleWorker, Site: "large", Address: "127.0.0.1:1"})
+		}
+		source.service.SetDesiredState(sourceState)
+		unlisted.service.SetDesiredState(relay.DesiredState{Digests: sourceState.Digests, Members: []core.Member{source.member, unlisted.member}})
+		time.Sleep(time.Minute)
+		require.Zero(t, unlisted.service.GetProgress(digest).VerifiedBytes)
+
+		sourceState.RemovalsRevoke = true
+		source.service.SetDesiredState(sourceState)
+		fleet.requireModel(unlisted)
+	})
 }

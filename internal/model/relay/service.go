@@ -36,6 +36,9 @@ type DesiredState struct {
 	// Members is the whole fleet on an origin. A worker needs only scheduler.MaxRemoteWorkerCount workers of each other site.
 	// The service keeps the slice, so the caller must not modify it.
 	Members []core.Member
+	// RemovalsRevoke means that the removal of a node revokes its certificate, as it does from cluster version 6 on.
+	// Only then does a worker serve the workers that Members may omit.
+	RemovalsRevoke bool
 	// Digests are the versions, the most urgent first. Zero and repeated digests are ignored.
 	Digests []core.Digest
 	// Upcoming are the versions that may become desired, the likeliest first.
@@ -149,10 +152,13 @@ func (s *Service) isRegistered(name core.NodeName) bool {
 }
 
 // mayFetch is isRegistered, but also true for another site's worker that may be among those that this worker's members omit.
-// Such a worker connects once the first ones of its site are all lost. The removal of a node revokes its certificate.
+// Such a worker connects once the first ones of its site are all lost. While it is refused, it fetches from the origins.
 func (s *Service) mayFetch(peer pki.Identity) bool {
 	if s.isRegistered(peer.Name) {
 		return true
+	}
+	if state := s.latestState.Load(); state == nil || !state.RemovalsRevoke {
+		return false
 	}
 	knownCount := 0
 	for _, member := range *s.members.Load() {
