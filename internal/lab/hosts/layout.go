@@ -69,6 +69,9 @@ func (l Layout) Validate() error {
 		if !filepath.IsLocal(host.Address) || filepath.Base(host.Address) != host.Address || addresses[host.Address] || len(host.Roles) == 0 {
 			problems = append(problems, fmt.Errorf("hosts[%d] has the address %q and the roles %v, expected an address of its own and a role", index, host.Address, host.Roles))
 		}
+		if _, _, err := net.SplitHostPort(host.Address); err == nil {
+			problems = append(problems, fmt.Errorf("hosts[%d] has the address %q, expected one without a port: first_port sets the ports", index, host.Address))
+		}
 		addresses[host.Address] = true
 		for _, role := range host.Roles {
 			roleCounts[role]++

@@ -82,6 +82,7 @@ func TestInvalidPlansAreRefused(t *testing.T) {
 		"node origin1 has no host":        {layout: describeLayout(3, 1, "control, router")},
 		"gets no node":                    {layout: describeLayout(3, 5, allRoles)},
 		"an address of its own":           {layout: describeLayout(3, 1, allRoles) + "  - {address: first1.invalid, site: site1, roles: [worker]}"},
+		"one without a port":              {layout: describeLayout(3, 1, allRoles) + "  - {address: 'other.invalid:7400', site: site1, roles: [worker]}"},
 		"with the role operator":          {layout: describeLayout(3, 1, allRoles+", operator")},
 	} {
 		if input.layout == "" {
