@@ -18,7 +18,7 @@ The leader paired each worker that entered the gate with a dead one ([kubernetes
 ## Fix
 
 A worker that enters the gate succeeds the site's latest loss, whether that is a death or a clean stop. Only the leader's memory has the clean stops, so a change of leader
-can still lower the total, by the workers that are between their stop and their successor's start.
+can still lower the total, by the workers that are between their stop and their successor's start ([B903](B903-new-leader-forgets-clean-stops.md)).
 
 ## Verification
 

@@ -129,6 +129,9 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B650](B650-expiry-undoes-a-removal.md) | The expiry of a certificate undoes a removal | fixed |
 | [B651](B651-restart-takes-a-dead-workers-entry.md) | A restarted worker takes a dead worker's entry | fixed |
 | [B652](B652-moved-witnesses-are-unreachable.md) | Witnesses that move during a control outage are unreachable | fixed |
+| [B901](B901-removed-worker-served-before-the-raise.md) | During an upgrade, workers serve weights to a removed worker of a large site | fixed |
+| [B902](B902-successor-takes-an-earlier-death.md) | After a gap in the reports or a slow commit, a successor takes a dead worker's entry | fixed |
+| [B903](B903-new-leader-forgets-clean-stops.md) | A new leader pairs a successor with a dead worker | open |
 
 ## Rollouts
 
@@ -294,6 +297,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B630](B630-low-priority-fills-kv-memory.md) | Low priority fills the KV memory, and other requests spill and wait | fixed |
 | [B631](B631-returning-leaders-wave-drains-every-worker.md) | The wave of a returning leader drains every worker at once | fixed |
 | [B820](B820-starts-during-a-pause.md) | Requests that start during an early activation wait or fail needlessly | fixed |
+| [B900](B900-silent-sites-fill-the-handshake-window.md) | Silent sites delay the handshakes with healthy ones | fixed |
 
 ## Engines and workers
 

@@ -234,7 +234,8 @@ func hasReloadsLeft(workers []planner.Worker) bool {
 
 // proposeJoins adds the joining workers that have loaded a version to the gate.
 func (s step) proposeJoins() {
-	if s.now.Sub(s.lastJoinAt) < minJoinInterval {
+	// A second proposal for the same worker would pair it with a second loss.
+	if s.now.Sub(s.lastJoinAt) < minJoinInterval || isPending(s.leader, (*controlv1.Entry).GetCompleteJoin) {
 		return
 	}
 	// If no other worker is left, a rollout is the only way for workers that cannot load the current version to load any.

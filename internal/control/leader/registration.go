@@ -26,6 +26,8 @@ const (
 type identityTracker struct {
 	absences   map[string]absence
 	duplicates map[string]duplicate
+	// deaths has the first check that found an ephemeral worker absent. Unlike an absence, it outlasts a gap in the reports.
+	deaths map[string]clock.Instant
 	// departures has the ephemeral workers that stopped cleanly, and that no other has succeeded.
 	departures map[string]loss
 }

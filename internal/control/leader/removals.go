@@ -26,7 +26,7 @@ func (c *Coordinator) ListAbsentWorkers() (workers []*controlv1.Member) {
 	if l == nil || c.state.IsRecovering() || c.CheckHistory(nil) != nil {
 		return nil
 	}
-	now, reportedBySite := l.readClock(), map[string]map[string]bool{}
+	now, reportedBySite, deaths := l.readClock(), map[string]map[string]bool{}, map[string]clock.Instant{}
 	for _, worker := range l.getRegistry().GetMembers() {
 		if !worker.GetEphemeral() {
 			continue
@@ -36,10 +36,18 @@ func (c *Coordinator) ListAbsentWorkers() (workers []*controlv1.Member) {
 			reported = l.indexReportedWorkers(worker.GetSite(), now)
 			reportedBySite[worker.GetSite()] = reported
 		}
-		if l.identities.trackAbsence(worker.GetName(), reported != nil && !reported[worker.GetName()], now) && !l.awaitsReplacement(worker) {
+		name := worker.GetName()
+		isAbsent := reported != nil && !reported[name]
+		if diedAt, isDead := l.identities.deaths[name]; isDead && !reported[name] {
+			deaths[name] = diedAt
+		} else if isAbsent {
+			deaths[name] = now
+		}
+		if l.identities.trackAbsence(name, isAbsent, now) && !l.awaitsReplacement(worker) {
 			workers = append(workers, worker)
 		}
 	}
+	l.identities.deaths = deaths
 	l.identities.forgetDepartures(now)
 	return workers
 }

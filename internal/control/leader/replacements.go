@@ -66,9 +66,9 @@ func (s step) listLosses(site string) (losses []loss) {
 		if worker.GetSite() != site || reported == nil || reported[worker.GetName()] || !s.awaitsReplacement(worker) {
 			continue
 		}
-		absentSince := s.now
-		if observed, isTracked := s.identities.absences[worker.GetName()]; isTracked {
-			absentSince = observed.startedAt
+		absentSince, isTracked := s.identities.deaths[worker.GetName()]
+		if !isTracked {
+			absentSince = s.now
 		}
 		losses = append(losses, loss{worker, absentSince.Add(-deathDetectionTime)})
 	}
@@ -95,10 +95,8 @@ func (l *leader) trackDeparture(register *controlv1.RegisterNode, existing *cont
 // forgetDepartures drops the departures that precede every death, and so can no longer decide a pairing.
 func (t identityTracker) forgetDepartures(now clock.Instant) {
 	earliestAbsence := now
-	for _, observed := range t.absences {
-		if now.Sub(observed.checkedAt) <= maxAbsenceCheckGap {
-			earliestAbsence = min(earliestAbsence, observed.startedAt)
-		}
+	for _, absentSince := range t.deaths {
+		earliestAbsence = min(earliestAbsence, absentSince)
 	}
 	maps.DeleteFunc(t.departures, func(_ string, departure loss) bool { return earliestAbsence.Sub(departure.lostAt) > deathDetectionTime })
 }
