@@ -122,5 +122,6 @@ The pages that they cite are those of that time.
 - [test-review](test-review.md): Whether changed tests are as strict as those that they replaced.
 - [structure-review](structure-review.md): Bugs and structural problems found by reading the code.
 - [time-table-1](time-table-1.md): Where the time goes on 720 workers at 4536d6f7.
+- [six-thousand-workers](six-thousand-workers.md): Where the time goes on 6,000 workers at 1d55f4ca, and what broke first.
 - [time-table-2](time-table-2.md): Where the time goes on 720 workers at 633cbcf1.
 - [release-time](release-time.md): The bytes and phases that keep a weekly release above its floor.

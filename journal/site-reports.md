@@ -69,6 +69,11 @@ It took 1.0% in the steady state. The bytes were as above, and decoding took 3-6
 - List IDs were the incarnation plus the sequence number, and the leader kept an earlier incarnation's lists. In simulation seed 4920, whose incarnations are consecutive, a delta applied to the
   wrong base and produced an epoch record that no worker had. The leader now drops those lists.
 
+## Status
+
+`BenchmarkStatusAtScale` times what a status with all nodes costs the consensus goroutine: 54 ms at 30 x 200 x 10, because each node searched every router for a divergence, and 17 ms with one index.
+The diagnosis of health now follows outside that goroutine, and `status` no longer fetches the nodes. With [6,000 real workers](six-thousand-workers.md), that goroutine was 34% busy in a cutover, on slower cores and with status requests.
+
 ## What remains
 
 - A plan takes 15-35 ms on the consensus goroutine, and renewals wait behind it. More than half of that is reading the reports, so another goroutine for the planner would gain little.
