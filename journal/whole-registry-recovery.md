@@ -71,7 +71,7 @@ A field of `DesiredState` or `Snapshot` outside the registry still comes from th
 ## Costs
 
 - With control nodes of both versions, a recovery that needs a router's registry waits until the running ones are upgraded, and `status` says so. A recovery that one of v0.5.0 leads works as before.
-- If the replay log does not reach back far enough, and both logs changed the same site, the surviving entries of that site win. A running node then corrects its own address and slots.
+- If the replay log does not reach back far enough, the audit log says which nodes the surviving log has changed. At first the whole site's surviving entries won, which undid joins ([B880](bugs/B880-later-command-undoes-a-sites-changes.md)).
 - The lineage alone now tells a reverted registry from the lost one. The lineage of the log that a restore replaces (B240) decided only where the clocks of B287 are wrong.
 - A restore registers the lost log's versions again. If the origins have lost them too, those are unready until a push or a removal, as for the backup's versions.
 

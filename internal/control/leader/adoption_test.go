@@ -308,22 +308,97 @@ func TestGroupOfVersion5AdoptsTheRegistryAfterItsUpgradeAndKeepsItsOwnCommands(t
 }
 
 func TestOverrideKeepsTheChangesThatTheReplayLogHasDropped(t *testing.T) {
-	f := newFleet(t, true)
-	disk := f.takeBackup()
-	f.registerSlots(1024)
-	setPartitioned(f.sites, true)
-	f.replaceControlDisks(disk, newRegistration("v4", "v4"), `drain_node {name: "s1-w0" drained: true}`, `remove_node {name: "s1-w1"}`)
-	for index := range 300 {
-		f.execute(fmt.Sprintf(`register_node {member {name: "s2-w0" role: "worker" site: "s2" address: "%0900d:1" slots: 100}}`, index))
-	}
-	require.Less(t, proto.Size(f.getSnapshot().GetReplayLog()), 260<<10)
-	require.NotContains(t, f.getSnapshot().GetReplayLog().String(), "s1-w1")
+	for _, hasLowerIndexes := range []bool{false, true} {
+		f := newFleet(t, true)
+		disk, diskIndex := f.takeBackup(), f.position.Index
+		if hasLowerIndexes {
+			f.position.Index += 10000
+		}
+		f.registerSlots(1024)
+		setPartitioned(f.sites, true)
+		f.position.Index = min(f.position.Index, diskIndex+1000)
+		f.replaceControlDisks(disk, newRegistration("v4", "v4"), `drain_node {name: "s1-w0" drained: true}`, `remove_node {name: "s1-w1"}`)
+		for index := range 300 {
+			f.execute(fmt.Sprintf(`register_node {member {name: "s2-w0" role: "worker" site: "s2" address: "%0900d:1" slots: 100}}`, index))
+		}
+		require.Less(t, proto.Size(f.getSnapshot().GetReplayLog()), 260<<10)
+		require.NotContains(t, f.getSnapshot().GetReplayLog().String(), "s1-w1")
 
-	f.recoverFrom(f.takeBackup(), false)
+		f.position.Index += 10000
+		f.recoverFrom(f.takeBackup(), false)
+		setPartitioned(f.sites, false)
+		f.runUntilRecovered()
+		require.Equal(t, 1024, f.getRegisteredSlots())
+		require.Len(t, f.getRegistry().GetVersions(), 4)
+		require.True(t, f.findMember("s1-w0").GetDrained())
+		require.Nil(t, f.findMember("s1-w1"))
+	}
+}
+
+// restoreBeforeUpgrade restores a backup of cluster version 5 while one control node still has that version. It runs
+// lostCommands in the lost log, and laterCommands before the upgrade, and ends the recovery.
+func (f *fleet) restoreBeforeUpgrade(lostCommands, laterCommands []string) {
+	f.execute(`add_nodes {members {name: "other" role: "control" site: "s1" address: "host:2"}}`)
+	snapshot := f.getSnapshot()
+	snapshot.StateMachineVersion, snapshot.ReplayLog = core.ClusterVersion5, nil
+	backup, err := proto.Marshal(snapshot)
+	require.NoError(f.t, err)
+	for _, command := range lostCommands {
+		f.execute(command)
+	}
+	f.runStep()
+
+	otherVersion := core.ClusterVersion5
+	f.beforeStep = func() { f.RecordBinary("other", core.Binary{ClusterVersion: otherVersion}) }
+	setPartitioned(f.sites, true)
+	f.restoreBackup(backup)
+	for _, command := range laterCommands {
+		f.execute(command)
+	}
+	otherVersion = core.ClusterVersion6
 	setPartitioned(f.sites, false)
+	f.MergeRecoveryRecord("other", nil)
 	f.runUntilRecovered()
-	require.Equal(t, 1024, f.getRegisteredSlots())
+}
+
+func TestCommandBeforeTheUpgradeUndoesNoOtherChangeInItsSite(t *testing.T) {
+	f := newFleet(t, true)
+	newJoin := func(name, key string) string {
+		return fmt.Sprintf(`register_node {join: true member {name: %q role: "worker" site: "s1" address: "%[1]s:1" slots: 100 key_sha256: "%032[2]s"}}`, name, key)
+	}
+	f.execute(newJoin("replaced", "old"))
+	f.execute(newJoin("returned", "old"))
+	f.execute(`remove_node {name: "returned"}`)
+	f.execute(`drain_node {name: "s1-w4" drained: true}`)
+	f.restoreBeforeUpgrade([]string{
+		`remove_node {name: "replaced"}`, newJoin("replaced", "new"), newJoin("returned", "new"),
+		`register_node {member {name: "s1-w0" role: "worker" site: "s1" address: "lost:1" slots: 7}}`,
+		`drain_nodes {names: ["s1-w1", "s1-w2"] drained: true}`, `drain_site {name: "s1" drained: true}`,
+	}, []string{
+		`drain_nodes {names: ["s1-w0", "replaced"] drained: true}`, `drain_node {name: "s1-w4"}`, `remove_node {name: "s1-w3"}`,
+		`register_node {member {name: "s1-w2" role: "worker" site: "s1" address: "later:1" slots: 100}}`,
+	})
+
+	require.Equal(t, fmt.Sprintf("%032s", "new"), string(f.findMember("replaced").GetKeySha256()))
+	require.NotNil(t, f.findMember("returned"))
+	require.Equal(t, "lost:1", f.findMember("s1-w0").GetAddress())
+	require.Equal(t, "later:1", f.findMember("s1-w2").GetAddress())
+	require.Nil(t, f.findMember("s1-w3"))
+	require.Equal(t, []string{"s1"}, f.getRegistry().GetDrainedSites())
+	for name, isDrained := range map[string]bool{"replaced": true, "returned": false, "s1-w0": true, "s1-w1": true, "s1-w2": true, "s1-w4": false} {
+		require.Equal(t, isDrained, f.findMember(name).GetDrained(), name)
+	}
+}
+
+func TestRemovalBeforeTheUpgradeSurvivesTheTruncationOfItsAuditRecord(t *testing.T) {
+	f := newFleet(t, true)
+	var members, names string
+	for index := range 40 {
+		members += fmt.Sprintf(`members {name: "w%040d" role: "worker" site: "s1" address: "host:1" slots: 1} `, index)
+		names += fmt.Sprintf(`names: "w%040d" `, index)
+	}
+	f.execute(`add_nodes {` + members + `}`)
+	f.restoreBeforeUpgrade([]string{newRegistration("v4", "v4")}, []string{`remove_nodes {` + names + `}`})
 	require.Len(t, f.getRegistry().GetVersions(), 4)
-	require.True(t, f.findMember("s1-w0").GetDrained())
-	require.Nil(t, f.findMember("s1-w1"))
+	require.Len(t, f.GetState().FindSite("s1").Workers, workersPerSite)
 }

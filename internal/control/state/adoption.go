@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -56,11 +55,15 @@ func (s *State) isEntryIn(recorded *controlv1.Registry, logIndex, leaderID uint6
 	return controlapi.IsAncestor(position, &controlv1.DesiredState{LogIndex: recorded.GetLogIndex(), Lineage: recorded.GetLineage()})
 }
 
+// isOwnEntryIn is isEntryIn for the leader that this state's lineage has at logIndex.
+func (s *State) isOwnEntryIn(recorded *controlv1.Registry, logIndex uint64) bool {
+	return s.isEntryIn(recorded, logIndex, controlapi.FindBranch(s.desired.GetLineage(), logIndex).GetLeaderId())
+}
+
 // isCoveredBy reports whether recorded and the replay log together have every change of the surviving registry.
 func (s *State) isCoveredBy(recorded *controlv1.Registry) bool {
-	lineage, baseIndex := s.desired.GetLineage(), s.getReplayLog().GetBaseIndex()
-	return recorded.GetIsWhole() && recorded.GetLineage().GetRecoveryIndex() == lineage.GetRecoveryIndex() &&
-		s.isEntryIn(recorded, baseIndex, controlapi.FindBranch(lineage, baseIndex).GetLeaderId())
+	return recorded.GetIsWhole() && recorded.GetLineage().GetRecoveryIndex() == s.desired.GetLineage().GetRecoveryIndex() &&
+		s.isOwnEntryIn(recorded, s.getReplayLog().GetBaseIndex())
 }
 
 // newReplayBase returns the registry on which an adoption of recorded replays commands. It keeps unlistedNodes, which have left in the lost
@@ -72,7 +75,7 @@ func (s *State) newReplayBase(recorded *controlv1.Registry) (base *controlv1.Reg
 	base.Members = slices.DeleteFunc(slices.Clone(base.Members), func(member *controlv1.Member) bool { return ValidateMember(controlapi.DecodeMember(member)) != nil })
 	base.Versions = slices.DeleteFunc(slices.Clone(base.Versions), func(version *controlv1.Version) bool { return validateVersion(version) != nil })
 	if !isCovered {
-		base = s.uniteRegistries(base, recorded.GetLineage() == nil)
+		base = s.uniteRegistries(base, s.findUnretainedChanges(recorded), recorded.GetLineage() == nil)
 	}
 	for _, member := range surviving.GetMembers() {
 		if !hasRole(member, core.RoleControl) && controlapi.FindMember(recorded, member.GetName()) == nil && (isCovered || member.GetEphemeral()) {
@@ -85,7 +88,7 @@ func (s *State) newReplayBase(recorded *controlv1.Registry) (base *controlv1.Reg
 
 // uniteRegistries returns the surviving registry with what recorded adds. It drops nothing, because either can have changes that the other
 // lacks: the group was founded again, the replay log begins too late, or a router below cluster version 6 recorded only some fields of the members.
-func (s *State) uniteRegistries(recorded *controlv1.Registry, lacksOrigins bool) *controlv1.Registry {
+func (s *State) uniteRegistries(recorded *controlv1.Registry, later unretainedChanges, lacksOrigins bool) *controlv1.Registry {
 	surviving := s.GetRecovery().GetSurvivingRegistry()
 	united := controlapi.OverlayFields(recorded, surviving)
 	united.Members, united.DrainedSites = nil, slices.Clone(surviving.GetDrainedSites())
@@ -95,23 +98,19 @@ func (s *State) uniteRegistries(recorded *controlv1.Registry, lacksOrigins bool)
 			united.Versions = append(united.Versions, version)
 		}
 	}
-	// The surviving entries of such a site can have later changes, which are not in the replay log.
-	hasLaterChange := func(site string) bool {
-		return min(s.getReplayLog().GetBaseIndex(), s.getSiteChangeIndex(site)) > recorded.GetLogIndex()
-	}
 	for _, site := range recorded.GetDrainedSites() {
-		if !hasLaterChange(site) {
+		if !later.hasChange(changeSiteUndrain, site, site) {
 			united.DrainedSites = insertSorted(united.DrainedSites, site)
 		}
 	}
 	isRemoved := indexNames(s.snapshot.GetRemovedNodes())
 	for _, member := range recorded.GetMembers() {
-		existing := controlapi.FindMember(surviving, member.GetName())
-		switch {
-		case hasLaterChange(member.GetSite()) && (existing != nil || isRemoved[member.GetName()] || s.isRemovedSite(member.GetSite())):
-		case existing.GetRole() == member.GetRole() && bytes.Equal(existing.GetKeySha256(), member.GetKeySha256()):
-			united.Members = append(united.Members, controlapi.OverlayFields(existing, member))
-		default:
+		name, site := member.GetName(), member.GetSite()
+		switch existing := controlapi.FindMember(surviving, name); {
+		case later.hasChange(changeIdentity, name, site) && (existing != nil || isRemoved[name]):
+		case existing != nil:
+			united.Members = append(united.Members, later.mergeMember(existing, member))
+		case !later.hasChange(changeSiteRemoval, site, site) || !isRemoved[name] && !s.isRemovedSite(site):
 			united.Members = append(united.Members, member)
 		}
 	}
