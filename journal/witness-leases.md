@@ -100,6 +100,7 @@ If it is complete, the rest of its majority has the barrier, and the poll reache
 
 A restarted router has no lease. It takes the state from a refusal, asks again, and serves; it need not be ready as a witness for that.
 When to ask is free. Asking once half of the TTL is left keeps a healthy fleet, and an election of 2 s, without promises. Any promise delays early activation.
+A vote also counts in the earlier open rounds, as if their equal request had arrived late ([B881](bugs/B881-slow-witnesses-answer-different-rounds.md)).
 
 ### The fence and early activation (`witness_cutover.pml`)
 

@@ -57,15 +57,23 @@ func (h *Holder) startExtensionRound(now clock.Reading) []WitnessCall {
 	return append(h.newCallsToWitnesses(request), h.newAnnouncements()...)
 }
 
-// countVote extends the lease once the round of sequence has a quorum. vote is nil for a refusal.
+// countVote extends the lease once a round has a quorum. vote is nil for a refusal.
+//
+// Slow witnesses answer different rounds, because a keeper repeats no open call. So vote also counts in each earlier round that
+// still lacks a quorum. Their requests are equal, and the protocol allows that of the earlier round to arrive this late.
 func (h *Holder) countVote(now clock.Reading, sequence uint64, voter core.NodeName, vote *controlv1.Vote) {
-	round := h.peers.rounds[sequence]
-	if round == nil || vote == nil || h.getExtensionLength() == 0 {
+	answered, fencing := h.peers.rounds[sequence], h.desired.GetFencing()
+	if answered == nil || vote == nil || h.getExtensionLength() == 0 {
 		return
 	}
-	round.AddVote(now, voter, vote)
-	if notBefore, hasQuorum := round.GetNotBefore(now, h.desired.GetFencing()); hasQuorum {
-		h.lease.applyExtension(now, round.GetExtension(), notBefore)
-		h.observeQuorum(now, round)
+	for _, round := range listUpToSequence(h.peers.rounds, sequence) {
+		if _, hadQuorum := round.GetNotBefore(now, fencing); round != answered && (hadQuorum || round.GetExtension().Duration != answered.GetExtension().Duration) {
+			continue
+		}
+		round.AddVote(now, voter, vote)
+		if notBefore, hasQuorum := round.GetNotBefore(now, fencing); hasQuorum {
+			h.lease.applyExtension(now, round.GetExtension(), notBefore)
+			h.observeQuorum(now, round)
+		}
 	}
 }

@@ -357,3 +357,58 @@ func TestPreloadedWorkersServeTheCurrentVersionOnlyDuringAnOutage(t *testing.T) 
 	f.runFor(2 * time.Second)
 	requireWorkerVersion("v2")
 }
+
+// deliverCallsTo drops the due calls of router to all but the named witness.
+func (f *fleet) deliverCallsTo(router *fleetRouter, name string) (isDelivered bool) {
+	for _, call := range router.ListWitnessCalls(f.readClock()) {
+		if string(call.Recipient.Name) == name {
+			router.HandleWitnessResponse(f.readClock(), call.Recipient, f.getRouter(name).HandleWitnessRequest(f.readClock(), router.Member, call.Request))
+			isDelivered = true
+		}
+	}
+	return isDelivered
+}
+
+// A keeper repeats no open call, so slow witnesses can each answer other rounds.
+func TestWitnessesThatAnswerDifferentRoundsExtendTheLease(t *testing.T) {
+	f := newFleet(t, 5)
+	f.hasControl = false
+	router := f.getRouter("s0-b")
+	answeringWitnesses, roundCount := []string{"s0-a", "s1-a", "s2-a"}, 0
+	for range 300 {
+		f.milliseconds += tickMilliseconds
+		if isDelivered := f.deliverCallsTo(router, answeringWitnesses[roundCount%len(answeringWitnesses)]); isDelivered {
+			roundCount++
+		}
+		require.Equal(t, "epoch 1", describeAdmission(router.Holder, f.milliseconds), "at %d ms", f.milliseconds)
+	}
+}
+
+func TestVoteCountsInNoLaterRound(t *testing.T) {
+	f := newFleet(t, 3)
+	f.hasControl = false
+	f.movePartition(1, "s0-b")
+	f.runFor(20 * time.Second)
+	router := f.getRouter("s0-b")
+	for _, name := range []string{"s1-a", "s2-a"} {
+		f.milliseconds += 8000
+		f.deliverCallsTo(router, name)
+	}
+	require.Equal(t, 2*time.Second, router.GetLease().GetRemaining(f.readClock()), "the extension counts from the first request")
+}
+
+func TestWitnessesThatAnswerDifferentPollsMakeAWitnessReady(t *testing.T) {
+	f := newFleet(t, 3)
+	f.hasControl = false
+	f.restartRouter("s0-a", nil)
+	f.runFor(5 * time.Second)
+	f.movePartition(1, "s0-a")
+	f.runFor(10 * time.Second)
+	router := f.getRouter("s0-a")
+	for _, name := range []string{"s1-a", "s2-a"} {
+		require.False(t, router.GetStatus(f.readClock()).GetIsVoting())
+		f.milliseconds += 2000
+		f.deliverCallsTo(router, name)
+	}
+	require.True(t, router.GetStatus(f.readClock()).GetIsVoting())
+}

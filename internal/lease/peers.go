@@ -145,9 +145,22 @@ func (h *Holder) HandleWitnessResponse(now clock.Reading, recipient core.Member,
 	h.updateWitness(now)
 	h.observePeer(now, recipient, response.GetStateIndex())
 	h.countVote(now, response.GetSequence(), recipient.Name, response.GetVote())
-	if poll, answer := h.peers.polls[response.GetSequence()], response.GetPollAnswer(); poll != nil && answer != nil {
-		h.peers.witness.HandlePollAnswer(now, poll, recipient.Name, answer)
+	if answer := response.GetPollAnswer(); answer != nil {
+		// An answer counts in the earlier polls too, as a vote does in countVote.
+		for _, poll := range listUpToSequence(h.peers.polls, response.GetSequence()) {
+			h.peers.witness.HandlePollAnswer(now, poll, recipient.Name, answer)
+		}
 	}
+}
+
+// listUpToSequence returns the values of bySequence whose keys are at most lastSequence, oldest first.
+func listUpToSequence[Value any](bySequence map[uint64]Value, lastSequence uint64) (values []Value) {
+	for _, sequence := range slices.Sorted(maps.Keys(bySequence)) {
+		if sequence <= lastSequence {
+			values = append(values, bySequence[sequence])
+		}
+	}
+	return values
 }
 
 func (h *Holder) newWitnessRequest() *controlv1.CallWitnessRequest {
