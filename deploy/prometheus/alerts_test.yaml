@@ -61,3 +61,17 @@ tests:
           - {labels: '{alertname="GulmoraDiskFaulty",instance="b"}', value: 1}
           - {labels: '{alertname="GulmoraCertificateExpiring"}', value: 1}
           - {labels: '{alertname="GulmoraClientCertificateExpiring"}', value: 1}
+  - name: of three sites with two witnesses each, one light router stops, and then a heavy one
+    interval: 1m
+    input_series:
+      - {series: gulmora_router_witnesses, values: 6x21}
+      - {series: gulmora_router_witness_voting, values: 5x10 4x10}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="a1"}', values: 0.185x21}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="a2"}', values: 0x21}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="b1"}', values: 0.185x10 0x10}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="b2"}', values: 0.148x21}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="c1"}', values: 0.185x21}
+      - {series: 'gulmora_router_witness_voting_ratio{instance="c2"}', values: 0.148x21}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="GulmoraWitnessMajorityAtRisk"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="GulmoraWitnessMajorityAtRisk"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}

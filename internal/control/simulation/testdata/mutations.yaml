@@ -579,9 +579,9 @@
   rule: A restarted witness needs answers from half of the set, without itself.
   faults: [shared witness]
   edits:
-    - file: lease/witness/quorum.go
-      old: "2*answeredWeight < totalWeight"
-      new: "2*(answeredWeight+9) < totalWeight"
+    - file: lease/witness/poll.go
+      old: "answered: map[core.NodeName]bool{}}"
+      new: "answered: map[core.NodeName]bool{w.name: true}}"
 
 # Site leases.
 - name: block-ignores-promise
