@@ -60,7 +60,7 @@ func newKeyCreateCommand() *cobra.Command {
 			return nil
 		},
 		RunE: withControlClient(func(command *cobra.Command, control *client.Client, arguments []string) error {
-			secret, generated := apikey.Generate(arguments[0])
+			secret, generated := apikey.GenerateForRegion(arguments[0], options.Region)
 			options.Name, options.SHA256 = generated.Name, generated.SHA256
 			if err := changeKeys(command, control, &controlv1.Command{Operation: &controlv1.Command_CreateKey{CreateKey: apikey.EncodeKeys(options)[0]}}); err != nil {
 				return err

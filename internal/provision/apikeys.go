@@ -71,8 +71,8 @@ func createInitialAPIKeys(directory string, description Description) ([]apikey.K
 	initialKeys = append(initialKeys, description.listRegionalKeys()...)
 	var keys []apikey.Key
 	for _, initial := range initialKeys {
-		secret, key := apikey.Generate(initial.name)
-		key.ClientIDs, key.Region = initial.hasClientIDs, initial.region
+		secret, key := apikey.GenerateForRegion(initial.name, initial.region)
+		key.ClientIDs = initial.hasClientIDs
 		if err := renameio.WriteFile(initial.getSecretPath(directory), []byte(secret), 0o600); err != nil {
 			return nil, err
 		}

@@ -18,6 +18,9 @@ const (
 	FormatVersion = 1
 	// FileName is the key file's name in a fleet directory, and beside a router's configuration.
 	FileName = "api-keys.yaml"
+	// RegionalPrefix precedes the secret in the digest of a generated key with a region. No header can contain it,
+	// so a binary that ignores regions never accepts such a key, however it gets the entry.
+	RegionalPrefix = "regional\x00"
 )
 
 // Key is one client's API key.
@@ -47,9 +50,15 @@ type File struct {
 }
 
 // Generate returns a new secret and its entry.
-func Generate(name string) (string, Key) {
-	secret := "gm-" + rand.Text()
-	return secret, Key{Name: name, SHA256: sha256.Sum256([]byte(secret))}
+func Generate(name string) (string, Key) { return GenerateForRegion(name, "") }
+
+// GenerateForRegion is Generate for a key that is restricted to region, which may be empty.
+func GenerateForRegion(name string, region core.RegionName) (string, Key) {
+	secret, prefix := "gm-"+rand.Text(), ""
+	if region != "" {
+		prefix = RegionalPrefix
+	}
+	return secret, Key{Name: name, SHA256: sha256.Sum256([]byte(prefix + secret)), Region: region}
 }
 
 // Save validates keys and atomically writes them to the key file at path.
@@ -117,6 +126,11 @@ func Open(path string) (getKeys func() Set, err error) {
 
 // Authenticate returns the entry for secret, and whether there is one.
 func (s Set) Authenticate(secret string) (Key, bool) {
-	key, ok := s[sha256.Sum256([]byte(secret))]
-	return key, ok
+	if key, exists := s[sha256.Sum256([]byte(secret))]; exists {
+		return key, true
+	}
+	if key := s[sha256.Sum256([]byte(RegionalPrefix+secret))]; key.Region != "" {
+		return key, true
+	}
+	return Key{}, false
 }

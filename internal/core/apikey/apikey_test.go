@@ -42,3 +42,14 @@ func TestValidateRejectsDuplicatesAndUnknownFormats(t *testing.T) {
 	require.ErrorContains(t, File{FormatVersion: FormatVersion, Keys: []Key{key, key}}.Validate(), "same name")
 	require.ErrorContains(t, File{FormatVersion: 2}.Validate(), "format_version is 2")
 }
+
+func TestRegionalKeyIsInvalidWithoutItsRegion(t *testing.T) {
+	secret, key := GenerateForRegion("bank", "eu")
+	found, isValid := NewSet([]Key{key}).Authenticate(secret)
+	require.True(t, isValid)
+	require.Equal(t, key, found)
+
+	key.Region = ""
+	_, isValid = NewSet([]Key{key}).Authenticate(secret)
+	require.False(t, isValid)
+}
