@@ -38,6 +38,14 @@ type quarantinedRequest struct {
 	RequestID    string    `json:"request_id"`
 	ExpiresAt    time.Time `json:"expires_at"`
 	RefusalCount uint64    `json:"refusal_count"`
+	// holders is the routers that have a record, and regions the region of each record, which may be empty.
+	holders []core.NodeName
+	regions []core.RegionName
+}
+
+// mayReach reports whether router may get the fingerprint, which is a hash of the body.
+func (r quarantinedRequest) mayReach(router core.Member) bool {
+	return slices.Contains(r.holders, router.Name) || slices.ContainsFunc(r.regions, func(region core.RegionName) bool { return region.Permits(router.Region) })
 }
 
 // routerFleet calls every registered router. Each has its own record, and the control group has none.
@@ -52,9 +60,13 @@ func withRouterFleet(run func(command *cobra.Command, fleet routerFleet, argumen
 		if err != nil {
 			return err
 		}
-		fleet := routerFleet{dialer: dialer}
+		fleet, siteRegions := routerFleet{dialer: dialer}, map[string]core.RegionName{}
+		for _, site := range status.GetSites() {
+			siteRegions[site.GetName()] = core.RegionName(site.GetRegion())
+		}
 		for _, node := range status.GetNodes() {
 			if member := controlapi.GetStatusMember(node); member.Role == core.RoleRouter {
+				member.Region = siteRegions[node.GetSite()]
 				fleet.routers = append(fleet.routers, member)
 			}
 		}
@@ -63,14 +75,14 @@ func withRouterFleet(run func(command *cobra.Command, fleet routerFleet, argumen
 }
 
 // callRouters runs call concurrently, and returns the errors of the routers that failed.
-func (f routerFleet) callRouters(ctx context.Context, call func(context.Context, routerv1connect.QuarantineServiceClient) error) (failures []error) {
+func (f routerFleet) callRouters(ctx context.Context, call func(context.Context, core.Member, routerv1connect.QuarantineServiceClient) error) (failures []error) {
 	ctx, cancel := context.WithTimeout(ctx, routerCallTimeout)
 	defer cancel()
 	failures = make([]error, len(f.routers))
 	var calls sync.WaitGroup
 	for index, router := range f.routers {
 		calls.Go(func() {
-			if err := call(ctx, routerv1connect.NewQuarantineServiceClient(f.dialer.HTTPClient(router))); err != nil {
+			if err := call(ctx, router, routerv1connect.NewQuarantineServiceClient(f.dialer.HTTPClient(router))); err != nil {
 				failures[index] = fmt.Errorf("router %s: %w", router.Name, err)
 			}
 		})
@@ -83,8 +95,8 @@ func (f routerFleet) callRouters(ctx context.Context, call func(context.Context,
 func (f routerFleet) listQuarantined(command *cobra.Command) (map[uint64]quarantinedRequest, error) {
 	var mutex sync.Mutex
 	requests := map[uint64]quarantinedRequest{}
-	failures := f.callRouters(command.Context(), func(ctx context.Context, router routerv1connect.QuarantineServiceClient) error {
-		response, err := router.ListQuarantined(ctx, connect.NewRequest(&routerv1.ListQuarantinedRequest{}))
+	failures := f.callRouters(command.Context(), func(ctx context.Context, router core.Member, service routerv1connect.QuarantineServiceClient) error {
+		response, err := service.ListQuarantined(ctx, connect.NewRequest(&routerv1.ListQuarantinedRequest{}))
 		if err != nil {
 			return err
 		}
@@ -95,6 +107,7 @@ func (f routerFleet) listQuarantined(command *cobra.Command) (map[uint64]quarant
 			requests[listed.GetFingerprint()] = quarantinedRequest{
 				Fingerprint: suspect.Fingerprint(listed.GetFingerprint()).String(), RequestID: cmp.Or(known.RequestID, listed.GetRequestId()),
 				ExpiresAt: listed.GetExpiresAt().AsTime().Truncate(time.Second), RefusalCount: known.RefusalCount + listed.GetRefusalCount(),
+				holders: append(known.holders, router.Name), regions: append(known.regions, core.RegionName(listed.GetRegion())),
 			}
 		}
 		return nil
@@ -168,8 +181,12 @@ func newQuarantineClearCommand() *cobra.Command {
 				}
 				cleared = append(cleared, request.Fingerprint)
 			}
-			failures := fleet.callRouters(command.Context(), func(ctx context.Context, router routerv1connect.QuarantineServiceClient) error {
-				_, err := router.ClearQuarantined(ctx, connect.NewRequest(&routerv1.ClearQuarantinedRequest{Fingerprints: fingerprints}))
+			failures := fleet.callRouters(command.Context(), func(ctx context.Context, router core.Member, service routerv1connect.QuarantineServiceClient) error {
+				permitted := slices.DeleteFunc(slices.Clone(fingerprints), func(fingerprint uint64) bool { return !requests[fingerprint].mayReach(router) })
+				if len(permitted) == 0 {
+					return nil
+				}
+				_, err := service.ClearQuarantined(ctx, connect.NewRequest(&routerv1.ClearQuarantinedRequest{Fingerprints: permitted}))
 				return err
 			})
 			if len(failures) > 0 {

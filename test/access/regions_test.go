@@ -1,7 +1,9 @@
 package access_test
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,8 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmora/gulmora/internal/core"
+	"github.com/gulmora/gulmora/internal/core/apikey"
+	"github.com/gulmora/gulmora/internal/lab/labtest"
 	"github.com/gulmora/gulmora/internal/lab/topology"
 	"github.com/gulmora/gulmora/internal/node/nodetest"
+	"github.com/gulmora/gulmora/internal/worker/engine/fake"
 )
 
 func startRegionalFleet(t *testing.T) fleet {
@@ -47,7 +52,7 @@ func TestRegionalKeyStaysRegionalAfterTheRestoreOfAnEarlierBackup(t *testing.T) 
 	}
 	requireRegions()
 	f.requireFailure("the last serving capacity of region eu", "site drain site1")
-	f.waitUntilKeyIsStored(routers[0], secret)
+	f.waitUntilKeyIsStored(routers[0], apikey.RegionalPrefix+secret)
 
 	f.killAndErase(f.File.NodesWithRole(core.RoleControl)[0])
 	f.run("lab fault start control1")
@@ -76,4 +81,33 @@ func TestJoinedRouterTakesItsRegionFromTheTokenOrTheFlag(t *testing.T) {
 	f.start("join --dir %s --region=", directory)
 	f.waitForRegionalKey(provisioned.URL, secret, true)
 	f.waitForRegionalKey("http://"+addresses[1], secret, false)
+}
+
+func TestQuarantineClearSendsNoFingerprintToAnotherRegion(t *testing.T) {
+	t.Parallel()
+	f := startRegionalFleet(t)
+	weights, routers := f.generateWeights(), f.File.NodesWithRole(core.RoleRouter)
+	require.NoError(t, os.WriteFile(filepath.Join(weights, fake.DefectFileName), []byte(fake.DefectCrash), 0o600))
+	f.run("model push %s --name crashing", weights)
+	f.run("rollout start crashing")
+	for index, region := range []core.RegionName{"eu", "us"} {
+		f.waitUntil(func(collect *assert.CollectT) {
+			response, err := openStream(routers[index].URL, f.File.RegionalAPIKeys[region], 1+index)
+			require.NoError(collect, err)
+			require.NoError(collect, response.Body.Close())
+			assert.EqualValues(collect, 1, labtest.ReadMetric(t, routers[index], "gulmora_router_quarantined_requests"))
+		})
+	}
+
+	require.Contains(t, f.run("quarantine clear --all"), "cleared: 2")
+	for _, router := range routers {
+		require.Zero(t, labtest.ReadMetric(t, router, "gulmora_router_quarantined_requests"))
+		var clearedCount int
+		f.waitUntil(func(collect *assert.CollectT) {
+			log, _ := os.ReadFile(f.LogPath(router.Name))
+			clearedCount = strings.Count(string(log), "quarantine cleared")
+			assert.NotZero(collect, clearedCount)
+		})
+		require.Equal(t, 1, clearedCount, router.Name)
+	}
 }

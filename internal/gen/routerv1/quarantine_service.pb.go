@@ -30,7 +30,9 @@ type QuarantinedRequest struct {
 	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The requests that this router has refused.
-	RefusalCount  uint64 `protobuf:"varint,4,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
+	RefusalCount uint64 `protobuf:"varint,4,opt,name=refusal_count,json=refusalCount,proto3" json:"refusal_count,omitempty"`
+	// Request.region. No router of another region may get the fingerprint.
+	Region        string `protobuf:"bytes,300,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *QuarantinedRequest) GetRefusalCount() uint64 {
 		return x.RefusalCount
 	}
 	return 0
+}
+
+func (x *QuarantinedRequest) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type ListQuarantinedRequest struct {
@@ -257,14 +266,15 @@ var File_gulmora_router_v1_quarantine_service_proto protoreflect.FileDescriptor
 
 const file_gulmora_router_v1_quarantine_service_proto_rawDesc = "" +
 	"\n" +
-	"*gulmora/router/v1/quarantine_service.proto\x12\x11gulmora.router.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb5\x01\n" +
+	"*gulmora/router/v1/quarantine_service.proto\x12\x11gulmora.router.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x01\n" +
 	"\x12QuarantinedRequest\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x129\n" +
 	"\n" +
 	"expires_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12#\n" +
-	"\rrefusal_count\x18\x04 \x01(\x04R\frefusalCount\"\x18\n" +
+	"\rrefusal_count\x18\x04 \x01(\x04R\frefusalCount\x12\x17\n" +
+	"\x06region\x18\xac\x02 \x01(\tR\x06region\"\x18\n" +
 	"\x16ListQuarantinedRequest\"\\\n" +
 	"\x17ListQuarantinedResponse\x12A\n" +
 	"\brequests\x18\x01 \x03(\v2%.gulmora.router.v1.QuarantinedRequestR\brequests\"=\n" +

@@ -313,7 +313,7 @@ func (t *Table) CountQuarantined(now time.Time) (requestCount int) {
 func (t *Table) DescribeQuarantined(now time.Time) (requests []*routerv1.QuarantinedRequest) {
 	t.visitQuarantined(now, func(request Fingerprint, found *record) {
 		requests = append(requests, &routerv1.QuarantinedRequest{
-			Fingerprint: uint64(request), RequestId: found.requestID, ExpiresAt: timestamppb.New(found.getExpiry()), RefusalCount: found.refusalCount,
+			Fingerprint: uint64(request), RequestId: found.requestID, ExpiresAt: timestamppb.New(found.getExpiry()), RefusalCount: found.refusalCount, Region: found.region,
 		})
 	})
 	return requests
