@@ -18,9 +18,9 @@ type gateRecorder struct {
 
 const gateRecordMessage = "gate record"
 
-func newGateRecorder(logger *slog.Logger, incarnation core.Incarnation, slotCount int) *gateRecorder {
-	logger = logger.With("incarnation", uint64(incarnation), "slots", slotCount)
-	logger.Info(gateRecordMessage, "event", "started")
+func newGateRecorder(logger *slog.Logger, incarnation core.Incarnation, config Config) *gateRecorder {
+	logger = logger.With("incarnation", uint64(incarnation), "slots", config.SlotCount)
+	logger.Info(gateRecordMessage, "event", "started", "log_requests", config.LogsRequests)
 	return &gateRecorder{logger: logger}
 }
 

@@ -133,7 +133,7 @@ func assembleWorker(self *node.Node, config Config, adapter engine.Engine, versi
 		},
 		reporter: &reporter{
 			self: self, versions: versions, transfers: c.transfers, epochs: epochs, streams: c.streams, routers: c.routers,
-			gate: newGateRecorder(self.Logger, self.Incarnation, config.SlotCount), metrics: counters, disk: c.disk,
+			gate: newGateRecorder(self.Logger, self.Incarnation, config), metrics: counters, disk: c.disk,
 		},
 	}
 	return c

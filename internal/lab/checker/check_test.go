@@ -91,7 +91,7 @@ func (r *testRun) addReferences() {
 }
 
 func (r *testRun) addWorkerRecord(name core.NodeName, event WorkerEvent, seconds float64) {
-	r.facts.WorkerRecords = append(r.facts.WorkerRecords, WorkerRecord{toWallTime(seconds), name, event, manifestDigest, 1, ""})
+	r.facts.WorkerRecords = append(r.facts.WorkerRecords, WorkerRecord{toWallTime(seconds), name, event, manifestDigest, 1, "", false})
 }
 
 func (r *testRun) truncateLast(outcome history.Outcome) {

@@ -31,11 +31,12 @@ func (c checkRun) checkResidency() {
 	for _, worker := range c.facts.Workers {
 		workerSites[worker.Name] = worker.Site
 	}
-	hasRecord := map[core.RegionName]bool{}
+	hasRecord, firstReceivedAt := map[core.RegionName]bool{}, history.Time(0)
 	for _, record := range c.facts.WorkerRecords {
 		if record.Event != WorkerReceived {
 			continue
 		}
+		firstReceivedAt = history.Earliest(firstReceivedAt, history.TimeOf(record.Time))
 		region, site := history.ParseRegionalID(record.RequestID), workerSites[record.Worker]
 		if hasRecord[region] = true; siteRegions[site] != region {
 			c.violations.add(LeftRegion, "worker %s of site %s, whose region is %q, received request %s at %v",
@@ -46,6 +47,32 @@ func (c checkRun) checkResidency() {
 		if !hasRecord[region] {
 			c.violations.add(UnrecordedRegion, "%d requests of region %s were admitted, but no worker has a record of one: set worker.log_requests",
 				c.evidence.RegionalResponseCounts[region], region)
+		}
+	}
+	if len(hasRecord) > 0 {
+		c.checkRequestLogs(firstReceivedAt)
+	}
+}
+
+// checkRequestLogs fails for each worker whose log could lack a request that arrived after from. An empty log would otherwise prove that none did.
+func (c checkRun) checkRequestLogs(from history.Time) {
+	records := slices.DeleteFunc(slices.Clone(c.facts.WorkerRecords), func(record WorkerRecord) bool {
+		return record.Event != WorkerStarted && record.Event != WorkerDroppedLines
+	})
+	slices.SortStableFunc(records, func(a, b WorkerRecord) int { return a.Time.Compare(b.Time) })
+	isComplete := map[core.NodeName]bool{}
+	for _, record := range records {
+		wasComplete, hasStarted := isComplete[record.Worker]
+		switch isLater := history.TimeOf(record.Time) > from; {
+		case isLater:
+			isComplete[record.Worker] = record.LogsRequests && (wasComplete || !hasStarted)
+		case record.Event == WorkerStarted:
+			isComplete[record.Worker] = record.LogsRequests
+		}
+	}
+	for _, worker := range c.facts.Workers {
+		if worker.Role == core.RoleWorker && !isComplete[worker.Name] {
+			c.violations.add(UnrecordedRegion, "the log of worker %s may lack requests after %v: it needs the worker's start with worker.log_requests, and no dropped lines", worker.Name, from)
 		}
 	}
 }

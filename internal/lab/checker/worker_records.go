@@ -30,6 +30,8 @@ const (
 	WorkerStopped   WorkerEvent = "stopped"
 	// WorkerReceived is the arrival of a regional request, and no event of the gate.
 	WorkerReceived WorkerEvent = "received"
+	// WorkerDroppedLines is a gap in the log, and no event of the gate.
+	WorkerDroppedLines WorkerEvent = "dropped_lines"
 )
 
 // WorkerRecord is one gate record or request record of a worker's log.
@@ -40,6 +42,8 @@ type WorkerRecord struct {
 	Digest    core.Digest   `json:"digest"`
 	SlotCount int           `json:"slots"`
 	RequestID string        `json:"request_id"`
+	// LogsRequests is the worker's log_requests, in a record of WorkerStarted.
+	LogsRequests bool `json:"log_requests,omitempty"`
 }
 
 // ReadWorkerRecords extracts the gate records and those of regional requests from a worker's JSON log. It skips
@@ -58,6 +62,8 @@ func ReadWorkerRecords(log io.Reader, worker core.NodeName) ([]WorkerRecord, err
 		record := WorkerRecord{Worker: worker}
 		if bytes.Contains(line, []byte(`"msg":"request record"`)) {
 			record.Event = WorkerReceived
+		} else if bytes.Contains(line, []byte(`"msg":"log lines were dropped`)) {
+			record.Event = WorkerDroppedLines
 		} else if !bytes.Contains(line, []byte(`"msg":"gate record"`)) {
 			continue
 		}
@@ -115,7 +121,7 @@ func newWorkerTimeline(member core.Member, records []WorkerRecord) workerTimelin
 			timeline.referenceIntervals[last].to = min(timeline.referenceIntervals[last].to, at)
 		}
 		switch record.Event {
-		case WorkerReturned, WorkerReceived:
+		case WorkerReturned, WorkerReceived, WorkerDroppedLines:
 		case WorkerReference:
 			timeline.referenceIntervals = append(timeline.referenceIntervals, interval{at, math.MaxInt64})
 		case WorkerVerified:
