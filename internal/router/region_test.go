@@ -233,6 +233,31 @@ func TestQuarantineOfARegionalRequestStaysInItsRegion(t *testing.T) {
 	})
 }
 
+func TestOnlyWorkersOfThisReleaseRelayARegionalSuspectUpdate(t *testing.T) {
+	runWithRegions(t, func(t *testing.T, fleet regionalFleet) {
+		var earlierWorkers []*routertest.Worker
+		for range 8 {
+			added := fleet.addWorker("paris", 4)
+			added.UpdateStatus(func(status *workerv1.Status) { status.ClusterVersion = core.ClusterVersion5 })
+			earlierWorkers = append(earlierWorkers, added)
+		}
+		paris, sibling := fleet.addRouter("paris"), fleet.addRouter("paris")
+		time.Sleep(peerConnectionDelay)
+		fleet.addWorker("paris", 4)
+		fleet.addWorker("paris", 4)
+		time.Sleep(peerConnectionDelay)
+		var crashCount atomic.Uint64
+		fleet.serveStreams(func(stream *routertest.Stream) {
+			stream.End(&workerv1.End{ErrorCode: workerv1.ErrorCode_ERROR_CODE_ENGINE_FAILED, HasCrashed: true, SuspectedCrashId: crashCount.Add(1)})
+		})
+		paris.sendChat(unstreamedChat, fleet.regional...).requireRefusal(http.StatusBadRequest, "request_quarantined")
+		sibling.waitForMetric("quarantined_requests", 1)
+		for _, earlier := range earlierWorkers {
+			require.Zero(t, earlier.SuspectUpdateCount.Load())
+		}
+	})
+}
+
 func TestMeshReachesTheOnlyRouterOfASiteThatHasTheRegion(t *testing.T) {
 	runWithRegions(t, func(_ *testing.T, fleet regionalFleet) {
 		fleet.addWorker("berlin", 8)

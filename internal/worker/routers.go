@@ -104,10 +104,11 @@ func (r *routerSet) sendSuspects(updates *workerv1.SuspectUpdates) {
 	r.sendSuspectsLocked(updates, nil)
 }
 
+// sendSuspectsLocked withholds regional updates from a router below cluster version 6, which sends no claims. It would pass them to every site.
 func (r *routerSet) sendSuspectsLocked(updates *workerv1.SuspectUpdates, excluded *streamlink.Session) {
 	for session := range r.subscribers {
 		if session != excluded && len(updates.GetUpdates()) > 0 {
-			session.SendSuspects(updates)
+			session.SendSuspects(updates, func(region core.RegionName) bool { return region == "" || session.HasReceivedClaim() })
 		}
 	}
 }

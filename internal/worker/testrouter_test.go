@@ -26,6 +26,8 @@ type testRouter struct {
 	lastStreamID streamlink.StreamID
 	promptLoad   atomic.Pointer[streamlink.PromptLoad]
 	blockCount   atomic.Int64
+	// suspects is the latest message of updates.
+	suspects atomic.Pointer[workerv1.SuspectUpdates]
 }
 
 type testStream struct {
@@ -64,7 +66,7 @@ func (r *testRouter) HandleAccept(streamlink.StreamID, *workerv1.Accept) {}
 
 func (r *testRouter) HandleBatchEnd() { time.Sleep(time.Duration(r.readDelay.Load())) }
 
-func (r *testRouter) HandleSuspects(*workerv1.SuspectUpdates) {}
+func (r *testRouter) HandleSuspects(updates *workerv1.SuspectUpdates) { r.suspects.Store(updates) }
 
 func (r *testRouter) HandleOutput(streamID streamlink.StreamID, output openaiwire.Output) {
 	open := r.findStream(streamID)

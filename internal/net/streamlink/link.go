@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gulmora/gulmora/internal/core"
 	"github.com/gulmora/gulmora/internal/core/largecopy"
 	"github.com/gulmora/gulmora/internal/core/starvation"
 	"github.com/gulmora/gulmora/internal/core/wakeup"
@@ -97,9 +98,11 @@ func (l *link) SendEncodedState(encoded []byte) {
 	l.Flush()
 }
 
-// SendSuspects sends updates to the peer's HandleSuspects.
-func (l *link) SendSuspects(updates *workerv1.SuspectUpdates) {
-	l.enqueueMessage(eventSuspects, 0, updates)
+// SendSuspects sends updates to the peer's HandleSuspects, without those of a region that the peer may not receive.
+// It sends a message even if none is left, because a router's first message subscribes it to the worker's relay.
+func (l *link) SendSuspects(updates *workerv1.SuspectUpdates, mayReceive func(core.RegionName) bool) {
+	permitted := slices.DeleteFunc(slices.Clone(updates.GetUpdates()), func(update *workerv1.SuspectUpdate) bool { return !mayReceive(core.RegionName(update.GetRegion())) })
+	l.enqueueMessage(eventSuspects, 0, &workerv1.SuspectUpdates{Updates: permitted, NeedsPublication: updates.GetNeedsPublication()})
 	l.Flush()
 }
 

@@ -114,21 +114,21 @@ func (w *testWorker) Start(streamID streamlink.StreamID, request *workerv1.Reque
 	w.fixture.attempts <- &testAttempt{worker: w, id: streamID, request: proto.CloneOf(request)}
 	return nil
 }
-func (w *testWorker) Cancel(streamID streamlink.StreamID)  { w.canceled.Store(streamID, true) }
-func (*testWorker) SendEncodedState([]byte)                {}
-func (*testWorker) SendState(proto.Message)                {}
-func (*testWorker) SendSuspects(*workerv1.SuspectUpdates)  {}
-func (*testWorker) SendClaim(*workerv1.SlotClaim)          {}
-func (*testWorker) ExtendWindow(streamlink.StreamID, int)  {}
-func (*testWorker) HasBurstCredit() bool                   { return true }
-func (*testWorker) CountCredit(uint8) int                  { return math.MaxInt32 }
-func (*testWorker) PeerLoad() int                          { return 0 }
-func (*testWorker) SubscribeToPace()                       {}
-func (w *testWorker) TakePace() *workerv1.Pace             { return w.pace.Swap(nil) }
-func (*testWorker) PeerPreemptibleLoad() int               { return 0 }
-func (*testWorker) GetSilence() time.Duration              { return 0 }
-func (*testWorker) SinceLastReceive() time.Duration        { return 0 }
-func (*testWorker) IsSilent(time.Time, time.Duration) bool { return false }
+func (w *testWorker) Cancel(streamID streamlink.StreamID)                             { w.canceled.Store(streamID, true) }
+func (*testWorker) SendEncodedState([]byte)                                           {}
+func (*testWorker) SendState(proto.Message)                                           {}
+func (*testWorker) SendSuspects(*workerv1.SuspectUpdates, func(core.RegionName) bool) {}
+func (*testWorker) SendClaim(*workerv1.SlotClaim)                                     {}
+func (*testWorker) ExtendWindow(streamlink.StreamID, int)                             {}
+func (*testWorker) HasBurstCredit() bool                                              { return true }
+func (*testWorker) CountCredit(uint8) int                                             { return math.MaxInt32 }
+func (*testWorker) PeerLoad() int                                                     { return 0 }
+func (*testWorker) SubscribeToPace()                                                  {}
+func (w *testWorker) TakePace() *workerv1.Pace                                        { return w.pace.Swap(nil) }
+func (*testWorker) PeerPreemptibleLoad() int                                          { return 0 }
+func (*testWorker) GetSilence() time.Duration                                         { return 0 }
+func (*testWorker) SinceLastReceive() time.Duration                                   { return 0 }
+func (*testWorker) IsSilent(time.Time, time.Duration) bool                            { return false }
 
 func (*testWorker) EnableReceipts()                                {}
 func (*testWorker) EnableEndParts()                                {}

@@ -225,6 +225,9 @@ func (r *workerReceiver) HandleState(encoded []byte) error {
 		r.upstream.client.SubscribeToPace()
 		r.upstream.acceptsWindows.Store(true)
 		r.upstream.client.SendClaim(&workerv1.SlotClaim{})
+		if r.services.scheduler.region.getRegion() != "" {
+			r.upstream.sendSuspects(r.services.suspects.ListUpdates(time.Now())) // The link's first update lacked those of the region.
+		}
 	}
 	r.worker.sampleLoad() // Before the status makes the worker eligible.
 	r.services.scheduler.applyWorkerStatus(r.worker, status)

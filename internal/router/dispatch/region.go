@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"github.com/gulmora/gulmora/internal/core"
@@ -31,7 +30,8 @@ func (r *atomicRegion) setRegion(region core.RegionName) (hasChanged bool) {
 }
 
 // mayReceive decides whether anything of a request that is restricted to region goes to u. A peer must have announced
-// the region on this connection. A worker is in this router's site, but must mark its reports of a stall with the region.
+// the region on this connection. A worker is in this router's site, but must mark its reports of a stall with the region,
+// and withhold regional updates from routers that ignore it.
 func (u *upstream) mayReceive(region core.RegionName) bool {
 	return region.Permits(u.peerRegion.getRegion()) || !u.isPeer() && u.acceptsWindows.Load()
 }
@@ -44,18 +44,9 @@ func (u *upstream) startRequest(assigned *attempt, request *workerv1.Request) er
 	return u.client.Start(assigned.id, request)
 }
 
-// sendSuspects is the only way in which an update leaves the site. It omits those that a peer may not receive, and sends no message if all are such.
+// sendSuspects is the only way in which an update leaves the router.
 func (u *upstream) sendSuspects(updates *workerv1.SuspectUpdates) {
-	isOmitted := func(update *workerv1.SuspectUpdate) bool {
-		return u.isPeer() && !u.mayReceive(core.RegionName(update.GetRegion()))
-	}
-	if slices.ContainsFunc(updates.GetUpdates(), isOmitted) {
-		updates = &workerv1.SuspectUpdates{Updates: slices.DeleteFunc(slices.Clone(updates.GetUpdates()), isOmitted), NeedsPublication: updates.GetNeedsPublication()}
-		if len(updates.GetUpdates()) == 0 {
-			return
-		}
-	}
-	u.client.SendSuspects(updates)
+	u.client.SendSuspects(updates, u.mayReceive)
 }
 
 // mayReceive is that of the peer's first link.

@@ -367,7 +367,7 @@ func (s *scheduler) sendSuspectUpdate(update *workerv1.SuspectUpdate) (roundTrip
 	defer s.mutex.Unlock()
 	now, relayCount := time.Now(), 0
 	for _, connected := range s.workers.members {
-		if relayCount < relayWorkerCount && !connected.client.IsSilent(now, connected.silenceTimeout) {
+		if relayCount < relayWorkerCount && connected.mayReceive(core.RegionName(update.GetRegion())) && !connected.client.IsSilent(now, connected.silenceTimeout) {
 			relayCount++
 			connected.sendSuspects(updates)
 		}

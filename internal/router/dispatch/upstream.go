@@ -33,7 +33,7 @@ type link interface {
 	TakePace() *workerv1.Pace
 	SendState(message proto.Message)
 	SendEncodedState(encoded []byte)
-	SendSuspects(updates *workerv1.SuspectUpdates)
+	SendSuspects(updates *workerv1.SuspectUpdates, mayReceive func(core.RegionName) bool)
 	SendClaim(claim *workerv1.SlotClaim)
 	ExtendWindow(streamID streamlink.StreamID, byteCount int)
 	CountCredit(rank uint8) int

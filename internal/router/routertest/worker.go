@@ -35,6 +35,9 @@ type Worker struct {
 	// PromptTokenCount is the answer to a request for the count of a canceled prompt.
 	PromptTokenCount atomic.Uint32
 
+	// SuspectUpdateCount counts the updates that routers have sent.
+	SuspectUpdateCount atomic.Int64
+
 	// ClaimHandler, unless it is nil, gets the link of each claim.
 	ClaimHandler atomic.Pointer[func(*streamlink.Session)]
 
@@ -155,11 +158,12 @@ func (h *sessionHandler) HandleCancel(streamID streamlink.StreamID) {
 }
 
 func (h *sessionHandler) HandleSuspects(updates *workerv1.SuspectUpdates) {
+	h.worker.SuspectUpdateCount.Add(int64(len(updates.GetUpdates())))
 	h.worker.mutex.Lock()
 	defer h.worker.mutex.Unlock()
 	for session := range h.worker.sessions {
 		if session != h.session {
-			session.SendSuspects(updates)
+			session.SendSuspects(updates, func(core.RegionName) bool { return true })
 		}
 	}
 }
