@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,12 @@ A node registers a changed address, site or number of slots when it restarts.`,
 			description, err := provision.Initialize(directory, arguments[0])
 			if err != nil {
 				return err
+			}
+			for _, site := range description.Sites {
+				// That is no error, because routers may join the site later.
+				if !slices.ContainsFunc(description.Nodes, func(node provision.Node) bool { return node.Site == site.Name }) {
+					fmt.Fprintf(command.ErrOrStderr(), "warning: sites lists %q, which is no node's site, so only routers that join it get its region\n", site.Name)
+				}
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote the files of %d nodes. Install %s on each machine, then:\n  export GULMORA_CLUSTER=%s\n",
 				len(description.Nodes), provision.GetNodeDirectory(directory, "NAME"), filepath.Join(directory, clusterfile.Name))
