@@ -26,7 +26,7 @@ A suspect update has the request's ID and a hash of its body. Confining all upda
 crash two engines in each region, so each update, record and tombstone carries its request's region instead.
 
 While a regional key exists, a router of 4536d6f7 gets no lease, and such a worker gets no regional request, because its reports of a stall would lack the region.
-One gap remains: such a router that is left running without a lease still passes its workers' suspect updates to other sites.
+Neither gets a regional suspect update ([B861](bugs/B861-earlier-router-forwards-regional-suspects.md)), and no such binary accepts the key ([B862](bugs/B862-downgrade-removes-a-keys-region.md)).
 
 **Queues.** In one queue, a regional request at the head blocks requests that could spill anywhere. In two independent ones, those take each freed local slot first.
 So regional requests have their own lists, and a younger request without a region may use only the upstreams that the waiting one may not.
@@ -79,4 +79,4 @@ worker for its own last old streams, so one of five workers is out of service fo
 ## Checker
 
 The load generator puts the region into each request's `X-Request-Id`, and the lab's workers log the IDs that arrive (`log_requests`). The checker compares those
-with the topology, so it trusts neither routers nor headers. It also fails if a region has responses and no record.
+with the topology, so it trusts neither routers nor headers. It also fails if a region has responses and no record, or any worker's log may be incomplete.

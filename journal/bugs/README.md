@@ -15,6 +15,8 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B129](B129-large-state-blocks-raise.md) | With a state above 8 MiB, an upgrade never reaches cluster version 5 | fixed |
 | [B263](B263-earlier-router-serves-a-reverted-group.md) | A restarted router of an earlier release serves a reverted group's epoch | fixed |
 | [B319](B319-earlier-release-relays-a-refused-override.md) | A control node of 141606f relays a refused override, and the group loses confirmed changes | fixed |
+| [B861](B861-earlier-router-forwards-regional-suspects.md) | A router of v0.5.0 passes regional suspect updates to other regions | fixed |
+| [B862](B862-downgrade-removes-a-keys-region.md) | After a return to v0.5.0, every site accepts a regional key | fixed |
 
 ## Control group and recovery
 
@@ -300,6 +302,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B631](B631-returning-leaders-wave-drains-every-worker.md) | The wave of a returning leader drains every worker at once | fixed |
 | [B820](B820-starts-during-a-pause.md) | Requests that start during an early activation wait or fail needlessly | fixed |
 | [B900](B900-silent-sites-fill-the-handshake-window.md) | Silent sites delay the handshakes with healthy ones | fixed |
+| [B860](B860-quarantine-clear-leaves-the-region.md) | `quarantine clear` sends the hash of a regional request to every region | fixed |
 
 ## Engines and workers
 
@@ -453,3 +456,4 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B293](B293-drain-wait-ignores-an-unreachable-router.md) | `node drain --wait` returns while an unreachable router holds a lease | fixed |
 | [B308](B308-update-waits-for-a-drained-router.md) | `update-node` fails after 30 minutes for a drained router | fixed |
 | [B313](B313-status-advice-with-half-the-disks-empty.md) | `status` blames the network when exactly half of the control disks are empty | fixed |
+| [B863](B863-residency-passes-without-logs.md) | The residency check passes if the other regions log nothing | fixed |
