@@ -241,7 +241,8 @@ The leader names enough routers of each site for nine witnesses, so a fleet of n
 
 No quorum system is better in every case. A site and both lighter routers, or a site and two of six other routers, could leave the two old witnesses running, and are now no majority. Losing the heavier router of all three sites still stalls.
 On real processes, an urgent rollback one second after two routers died took 1.6 s (`named/two-routers-lost`). Before, it stalled.
-On overloaded cores one run took 10.5 s: one router was not blocked before the fence.
+On overloaded cores one run took 10.5 s: one router was not blocked before the fence. A router whose workers miss a vote changes its voters, and cannot be blocked for a TTL after that.
+Four more runs took 0.9-1.5 s. With a pause of 1.5 s in three workers of one dead router's site, 3 s before the crash, one took 10.4 s.
 
 ## Options that failed
 
