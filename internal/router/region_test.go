@@ -236,7 +236,7 @@ func TestQuarantineOfARegionalRequestStaysInItsRegion(t *testing.T) {
 func TestOnlyWorkersOfThisReleaseRelayARegionalSuspectUpdate(t *testing.T) {
 	runWithRegions(t, func(t *testing.T, fleet regionalFleet) {
 		var earlierWorkers []*routertest.Worker
-		for range 8 {
+		for range 3 { // As many as relay an update.
 			added := fleet.addWorker("paris", 4)
 			added.UpdateStatus(func(status *workerv1.Status) { status.ClusterVersion = core.ClusterVersion5 })
 			earlierWorkers = append(earlierWorkers, added)
