@@ -90,7 +90,7 @@ Four loops kept the machines saturated from then on. Profiles and logs on 9 core
 | Handshakes of the mesh starve its open links. Each failed link, and each peer that still waits for its handshake, selects a further peer. | 39,622 failures of links in 80 s, where the mesh has 17,400. Routers had twice their descriptors. | The 16 handshakes became a congestion window of 2-16. A peer's deadline waits while handshakes are queued. |
 | Each registration goes to all five control nodes, and each of them probes the node. | A registration needs nine round trips, and the hedge began after 1 s. 40% of a control node's time parsed the lab's address map, once for each probe. | A hedge of 3 s, no probe without a leader, and one address map for each process |
 | Routers with late renewals ask every witness once or twice a second. | At 20 sites, routers went from 110 to 206 descriptors after the leader's loss, and stayed saturated. | No call is repeated while the same one is open. |
-| Workers without a router poll all control nodes, and register, several times a second. | 1,000 workers on 9 cores left each control node a quarter of a core, and the start-up poll never completed. | After an attempt of 2 s or more, a node that has not heard from the group waits for its own age, up to 30 s. |
+| Workers without a router poll all control nodes, and register, several times a second. | 1,000 workers on 9 cores left each control node a quarter of a core, and the start-up poll never completed. | After an attempt of 2 s or more, a node that has not heard from the group waits for its own age, up to 30 s. The polls of a worker with an epoch record do not ([B882](bugs/B882-recovery-misses-a-worker-that-backs-off.md)). |
 
 | Fleet | Cores | Before | After |
 | --- | --- | --- | --- |

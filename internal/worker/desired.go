@@ -79,7 +79,8 @@ func (d *desiredState) mergeUpdate(received *controlv1.DesiredState) error {
 }
 
 // pollControl calls fetch whenever all routers were silent for routerSilenceLimit,
-// until ctx ends. After a poll without a result, it sleeps in waitBeforeRetry.
+// until ctx ends. After a poll without a result, it sleeps in waitBeforeRetry, unless the worker has an epoch
+// record: a recovery learns the record of an unregistered worker only from a poll within its collection period.
 func (d *desiredState) pollControl(
 	ctx context.Context,
 	getRouterSilence func() time.Duration,
@@ -99,7 +100,9 @@ func (d *desiredState) pollControl(
 			_ = d.mergeUpdate(received) // It logs the error.
 		} else if ctx.Err() == nil {
 			d.logger.Warn("no router is connected, and control returned no desired state", "error", err)
-			sleep = waitBeforeRetry
+			if d.getRecord().GetHighestEpoch() == 0 {
+				sleep = waitBeforeRetry
+			}
 		}
 	}
 }

@@ -30,6 +30,24 @@ func TestControlIsPolledOnlyAfterRoutersAreSilent(t *testing.T) {
 	})
 }
 
+func TestOnlyAWorkerWithoutAnEpochRecordBacksOff(t *testing.T) {
+	countPolls := func(record *controlv1.EpochRecord) (pollCount int) {
+		bubble.Run(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			fetch := func(context.Context) (*controlv1.DesiredState, error) {
+				pollCount++
+				return nil, context.DeadlineExceeded
+			}
+			waitBeforeRetry := func(ctx context.Context, _ time.Duration) error { return backoff.Sleep(ctx, 30*time.Second) }
+			newTestDesiredState(record).pollControl(ctx, newRouterSet().getSilence, fetch, waitBeforeRetry)
+		})
+		return pollCount
+	}
+	require.Equal(t, 2, countPolls(&controlv1.EpochRecord{}))
+	require.Greater(t, countPolls(&controlv1.EpochRecord{HighestEpoch: 3}), 20)
+}
+
 func newTestDesiredState(record *controlv1.EpochRecord) *desiredState {
 	return &desiredState{
 		applyRegistry: func(*controlv1.Registry) {}, changed: wakeup.NewSignal(),

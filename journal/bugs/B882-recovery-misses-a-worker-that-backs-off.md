@@ -1,12 +1,11 @@
 # B882: A recovery misses an unregistered worker that backs off
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** independent testing of f707780e
-- **Tests:** `TestRecoveryWaitsForAnUnregisteredWorkerThatBacksOff` in `internal/control/leader` (expected failure)
-- **Changelog:** none
+- **Tests:** `TestOnlyAWorkerWithoutAnEpochRecordBacksOff` in `internal/worker`, and `TestRecoveryWaitsForThePollOfAnUnregisteredWorker` in `internal/control/leader`
+- **Changelog:** none, because no release has the bug
 - **Upgrade step:** none
-- **Cost:** none
-- **Known issue:** If only workers that joined after the backup know the last epoch, and they started while the control nodes were silent, a restore can return to an earlier version. Restart them just before it.
+- **Cost:** A fleet that restarts beside overloaded control nodes polls them up to three times as often.
 
 ## Symptom
 
@@ -19,7 +18,12 @@ A worker that has never heard from a slow or silent control group polls it only 
 
 ## Fix
 
-None was built. Either option costs more than this case, in which every router and every registered worker has lost the last epoch:
+A worker with an epoch record polls at the fixed rate again. Its registrations still back off, and so do the polls of a new fleet, which has nothing to recover.
 
-- A worker with an epoch record could poll at the fixed rate. A large fleet that has lost power would then keep its control group from [forming](../mesh-and-start.md).
-- The leader could collect for 50 s if no router or worker has kept running. That prolongs every such outage by 40 s.
+The restart of [6,307 nodes](../six-thousand-workers.md) predates the fix. Its control nodes were ready after 4 s, when the back-off had barely begun. A restart on starved control nodes was not measured.
+
+The alternative was a leader that collects for 50 s if no router or worker has kept running. That prolongs every such outage by 40 s, and a running node may have missed the last epoch.
+
+## Verification
+
+The worker's test fails without the fix. The leader's test shows that a poll 8 s into the recovery decides its version.

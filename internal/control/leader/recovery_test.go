@@ -14,7 +14,6 @@ import (
 	"github.com/gulmora/gulmora/internal/control/leader"
 	"github.com/gulmora/gulmora/internal/controlapi"
 	"github.com/gulmora/gulmora/internal/core"
-	"github.com/gulmora/gulmora/internal/core/expectedfailure"
 	"github.com/gulmora/gulmora/internal/core/slowtest"
 	"github.com/gulmora/gulmora/internal/gen/controlv1"
 	"github.com/gulmora/gulmora/internal/lease"
@@ -133,7 +132,7 @@ func TestRecoveryFindsEpochThatOnlyAStoppedControlNodeKnows(t *testing.T) {
 	require.Equal(t, "v2", f.getStatus().GetVersion())
 }
 
-func TestRecoveryWaitsForAnUnregisteredWorkerThatBacksOff(t *testing.T) {
+func TestRecoveryWaitsForThePollOfAnUnregisteredWorker(t *testing.T) {
 	f := newFleet(t, true)
 	backup := f.takeBackup()
 	f.execute(startV2)
@@ -147,10 +146,10 @@ func TestRecoveryWaitsForAnUnregisteredWorkerThatBacksOff(t *testing.T) {
 	for _, s := range f.sites {
 		f.reportWorkerRecords(s, &controlv1.EpochRecord{})
 	}
-	f.runFor(30 * time.Second)
+	f.runFor(8 * time.Second)
 	f.RecordWatch("joined", &controlv1.WatchRequest{EpochRecord: lastRecord})
 	f.runUntilRecovered()
-	expectedfailure.Run(t, "B882", func(t require.TestingT) { require.Equal(t, "v2", f.getStatus().GetVersion()) })
+	require.Equal(t, "v2", f.getStatus().GetVersion())
 }
 
 func TestOperatorEndsTheWaitForALostControlNode(t *testing.T) {
