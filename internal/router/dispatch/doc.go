@@ -107,7 +107,8 @@
 //
 // All routers of a site empty the same worker first: the one with the least prefill to repeat.
 // A target accepts firstSourceBacklog from that worker, and migrationBacklog from the others. During a rollout, only that worker's streams
-// leave a site that has free slots, and the site's first drain also uses the engines of its later ones.
+// leave a site that has free slots, and the site's first drain also uses the engines of its later ones. Meanwhile
+// other sites' migrations precede those, and the queue.
 // During a rollout, targets fill in order of name, so that few streams move twice. A site that
 // has no slot for a spilled stream asks the ingress router to move it.
 //

@@ -319,3 +319,21 @@ func TestFirstDrainOfASiteAlsoUsesTheEnginesOfLaterDrains(t *testing.T) {
 		}
 	})
 }
+
+func TestOtherSitesFirstDrainsPrecedeLaterDrains(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := f.addWorker(1, digest1)
+		_, lastAttempt := f.openStream()
+		later := f.addWorker(8, digest1)
+		for range 8 {
+			f.openStream()
+		}
+		f.assignDrains()
+		first.drainVersion()
+		later.drainVersion()
+		f.addWorker(6, digest1)
+		require.Positive(t, f.scheduler.sampleOffer().Migration[digest1])
+		lastAttempt.finish()
+		require.Zero(t, f.scheduler.sampleOffer().Migration[digest1], "the later drain needs every slot")
+	})
+}

@@ -130,6 +130,16 @@ func (p *workerPool) isFirstDrainRunning(digest core.Digest) bool {
 	})
 }
 
+// countPeerMigrationSlots returns the slots for the migrations of other sites. During the site's first drain those are of first
+// drains too, for which a cutover also waits. They then precede the site's later drains and its queue, which waits for prefill.
+func (p *workerPool) countPeerMigrationSlots(digest core.Digest, now time.Time) (slotCount int, precedesQueue bool) {
+	targets := p.surveyMigrationTargets(digest, now)
+	if leading := p.findLeadingDrain(digest); leading.upstream != nil && p.isFirstDrainRunning(digest) {
+		return targets.localSlotCount - leading.streamCount, true
+	}
+	return targets.spareSlotCount, false
+}
+
 // areFreeSlotsClaimed reports whether the leading drain needs all free slots for digest.
 func (p *workerPool) areFreeSlotsClaimed(digest core.Digest, now time.Time) bool {
 	claimedCount := p.findLeadingDrain(digest).streamCount

@@ -192,7 +192,17 @@ func (s *scheduler) assignSlot(request *slotRequest, entry *queueEntry, position
 func (s *scheduler) assignMigrationSlot(request *slotRequest) attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue.IsSlotAwaited(request.digest) && !request.precedesQueue || request.isPeerMigration && s.workers.surveyMigrationTargets(request.digest, request.now).spareSlotCount <= 0 {
+	precedesQueue := request.precedesQueue
+	if request.isPeerMigration {
+		var slotCount int
+		if slotCount, precedesQueue = s.workers.countPeerMigrationSlots(request.digest, request.now); slotCount <= 0 {
+			return attempt{}
+		}
+		if precedesQueue = precedesQueue && request.purpose == spill.PurposeMigration; precedesQueue {
+			request.rank = waitqueue.RankLeadingDrain
+		}
+	}
+	if s.queue.IsSlotAwaited(request.digest) && !precedesQueue {
 		return attempt{}
 	}
 	return s.reserveSlotLocked(request, s.choosePreferredLocked(request))
@@ -317,7 +327,14 @@ func (s *scheduler) sampleOffer() spill.Offer {
 			}
 		}
 	}
-	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Migration, offer.Idle, offer.LastResort} {
+	for digest := range offer.Migration {
+		if s.queue.IsSlotAwaited(digest) {
+			if _, precedesQueue := s.workers.countPeerMigrationSlots(digest, now); !precedesQueue {
+				offer.Migration[digest] = 0
+			}
+		}
+	}
+	for _, spare := range []spill.SpareSlots{offer.Start, offer.Resumption, offer.Idle, offer.LastResort} {
 		for digest := range spare {
 			if s.queue.IsSlotAwaited(digest) {
 				spare[digest] = 0

@@ -237,7 +237,8 @@ func (p *workerPool) sampleOffer(now time.Time) spill.Offer {
 		claimedCount := int64(p.findLeadingDrain(digest).streamCount)
 		offer.Start[digest], offer.LastResort[digest] = max(offer.Start[digest]-claimedCount, 0), max(offer.LastResort[digest]-claimedCount, 0)
 		// Other sites' migrations get only what this site's drains do not need.
-		offer.Migration[digest] = int64(max(min(p.surveyMigrationTargets(digest, now).spareSlotCount, p.countPrefillRoom(digest, getPeerMigrationBacklog(p.areDrainsAssigned), now)), 0))
+		slotCount, _ := p.countPeerMigrationSlots(digest, now)
+		offer.Migration[digest] = int64(max(min(slotCount, p.countPrefillRoom(digest, getPeerMigrationBacklog(p.areDrainsAssigned), now)), 0))
 	}
 	return offer
 }
