@@ -60,7 +60,8 @@ func startObjectServer(t testing.TB) objectServer {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, child.Kill()) })
 
-	client, err := minio.New(reservation.Address(0, 0).String(), &minio.Options{Creds: credentials.NewEnvAWS(), MaxRetries: 1})
+	// The client must retry, because SeaweedFS 4.18 sometimes answers the first multipart upload with status 500.
+	client, err := minio.New(reservation.Address(0, 0).String(), &minio.Options{Creds: credentials.NewEnvAWS()})
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		// The bucket can exist before the volume server has registered with the master.
