@@ -101,6 +101,7 @@ Real processes ran once each, on four saturated cores, with simulated engine del
 | `new-engine-release` before the trial of a wake, with a 14 MB model and every site's transfer capped to 48 s | Rollout 636.3 s, rollback 5.9 s. First tokens: p99 1.35 s in the preparation, and at most 7.1 s at the cutover. |
 | `new-engine-release` unchanged, at db586f90 on six cores | Rollout 630.1 s, rollback 10.3 s. No request of 93,327 failed, and the longest first token took 6.4 s. 53 probes timed out. |
 | `cutover/prepared-promotion` | Promotion 10.8 s, rollback 8.4 s, first tokens at most 5.4 s |
+| The same at ad9b64ce, on three cores | Promotion 11.1 s, rollback 10.2 s, first tokens at most 6.1 s |
 
 In the first, the files arrived at 46-49 s, the rounds' first starts ended at 234, 431 and 619 s, and the commit followed at 635 s. Six of the first round's 15 workers began 8-47 s late, probably because
 the transfer starved the engines and inflated the load. Four cores cannot run the scenario's own transfer: the origins' sites got 45 MB only after 55 s.

@@ -46,4 +46,9 @@ The first 45 s of `full-fleets/waves-at-90-with-sleep` raise the load of 12 work
 | The standby alone, one run | 24.7 s | 4.2 s later | 4 |
 | Also the anticipated rise, three runs | 14-17 s | 4.2-4.3 s later | 0 |
 
-The second run refused 27 more requests 22 s after the return, while the load generator itself was 0.7 s late. The whole case was not repeated after the last change.
+The second run refused 27 more requests 22 s after the return, while the load generator itself was 0.7 s late.
+After the last change, the whole case passed once: a rollout of 353 s, no refusal among 16,532 requests, and first tokens within 7.1 s.
+
+Nine further fleets of 12 workers had one to three releases over a standby, and then a rise from 32% to 90%. They added a rollback, a stale swap and its ban, a full disk, a quota, a crash, corrupt files or another profile.
+None broke a promise. The standby woke in three, one of them with its own version; in five it had been stopped or lost, and a start replaced it; one fleet never needed it.
+One fleet refused 11 requests when all 192 slots were full, 5 s after the worker's return. While a cutover's queue stands, that return waits for the overload of 30 s, although it takes only a wake.

@@ -38,6 +38,8 @@ The hash runs at 13 GB/s against 42, including the command's start, and nothing 
 The bucket's figures are one simulation of the page cache alone, in virtual time, with 20-40 ms and 90 MB/s for each request. At 100 Gb/s the limits are 11 s and 44 s.
 The first page of each batch of 16 MiB still waits, for the checkpoint and then for the base. Pages are now reused, connections kept, and samples read concurrently; those were not measured alone.
 With a local SeaweedFS and 600 MB on three cores, no gain was visible: 5.9 s before and 5.0-8.4 s after. Three of those seven runs, two of them of the old code, failed for a cause that was not recorded.
+One of four later runs failed too, before its push: SeaweedFS closed an internal connection during the benchmark's first multipart upload, which the test's client did not retry.
+The push then correctly found no base. That client now retries.
 
 ## Real memory limits
 
