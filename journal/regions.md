@@ -71,6 +71,10 @@ What failed on the way:
 | Prepared, 30 s starts | 13,793 | 0 | 218; 7.8 s | 5.0 s (1.2 s) |
 | Waves, 30 s starts | 23,944 | 0 | 322; 162 s | 3.7 s (1.3 s) |
 | Waves, before the last change above | 21,971 | 47 | 259; 177 s | 1.9-19.3 s, by router |
+| Waves, a second run | 16,077 | 0 | 149; 133 s | 4.5 s |
+| `uneven`, one step | 5,399 | 0 | 36.1; 5.7 s | 4.6 s |
+| `uneven`, prepared | 9,046 | 0 | 155; 6.3 s | 4.2 s |
+| `uneven`, waves | 11,793 | 0 | 152; 98.9 s | 2.9 s |
 
 In virtual time (`TestMeasureRollbacks/regions`, four seeds, 100 slots a worker), a rollback took 6.6-6.9 s and failed no request. First tokens took 0.8-1.4 s
 at the median and 5.2-6.1 s at p99, and some waited over 1 s until 55-59 s. That misses the targets for a whole fleet, 0.5 s and 2 s. The likely cause, which was not isolated: each region must keep a
@@ -80,3 +84,13 @@ worker for its own last old streams, so one of five workers is out of service fo
 
 The load generator puts the region into each request's `X-Request-Id`, and the lab's workers log the IDs that arrive (`log_requests`). The checker compares those
 with the topology, so it trusts neither routers nor headers. It also fails if a region has responses and no record, or any worker's log may be incomplete.
+
+## Independent test
+
+Each regional request had a marker in its prompt, request ID, client ID and `tracestate`. After each step, a script searched the memory, the log and the disk of
+every node outside the region, and found the marker at those inside as a control. The steps were overload, drains, killed workers, partitions with and without a relay,
+a control outage, canaries that fail, crash or hang, a change of a site's region, restores, an override, and an upgrade from 4536d6f7. No prompt left its region
+while the fleet ran this release. B860-B863 are what it found. All 19 fault cases passed.
+
+Two lesser things remain. A site whose workers all run v0.5.0 offers slots that it then refuses, so a regional request is retried within its region until the timeout.
+And `status` reports no problem for one router of v0.5.0 without a lease, whose log does.
