@@ -84,7 +84,10 @@ The scenario's traffic is 85% of 34 workers, and so 82.5% of the 35 that now ser
 
 ## Real processes
 
-These runs precede the last row of the rollback's table, which their miss prompted.
+With all changes, `cutover/late-rollback.yaml` took 6.74, 6.88 and 6.59 s on 13 cores of a shared machine, with a p99 send delay of at most 2.5 ms. Its traffic ended just after the rollback, and no older build ran beside it.
+The long prompts of Mooncake's lengths on two sites of 12 workers had a p99 first token of 4.8 s before a rollout and 4.9 s after it, in one run.
+
+The runs below precede the last row of the rollback's table, which their miss prompted.
 
 2cc5a93d and 7cf20d5c ran alternately on a quiet 32-core AMD EPYC VM, with simulated engines and round trips. Each run had three fleets: `cutover/late-rollback.yaml` on 16 cores, and three sites of 12 workers at each load on 8,
 with 40 s of load before the rollback and 50 s after it. The p99 send delay was at most 3.3 ms. No request failed, and no promise was broken. Cells have three runs, in seconds.
