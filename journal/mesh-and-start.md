@@ -90,15 +90,16 @@ Four loops kept the machines saturated from then on. Profiles and logs on 9 core
 | Handshakes of the mesh starve its open links. Each failed link, and each peer that still waits for its handshake, selects a further peer. | 39,622 failures of links in 80 s, where the mesh has 17,400. Routers had twice their descriptors. | The 16 handshakes became a congestion window of 2-16. A peer's deadline waits while handshakes are queued. |
 | Each registration goes to all five control nodes, and each of them probes the node. | A registration needs nine round trips, and the hedge began after 1 s. 40% of a control node's time parsed the lab's address map, once for each probe. | A hedge of 3 s, no probe without a leader, and one address map for each process |
 | Routers with late renewals ask every witness once or twice a second. | At 20 sites, routers went from 110 to 206 descriptors after the leader's loss, and stayed saturated. | No call is repeated while the same one is open. |
-| Workers without a router poll all control nodes, and register, several times a second. | 1,000 workers on 9 cores left each control node a quarter of a core, and the start-up poll never completed. | After an attempt of 2 s or more, a node that has not heard from the group waits for its own age, up to 30 s. The polls of a worker with an epoch record do not ([B882](bugs/B882-recovery-misses-a-worker-that-backs-off.md)). |
+| Workers without a router poll all control nodes, and register, several times a second. | 1,000 workers on 9 cores left each control node a quarter of a core, and the start-up poll never completed. | After an attempt of 2 s or more, a node that has not heard from the group waits for its own age, up to 30 s, and closes its idle connections. The polls of a worker with an epoch record do not ([B882](bugs/B882-recovery-misses-a-worker-that-backs-off.md)). |
 
 | Fleet | Cores | Before | After |
 | --- | --- | --- | --- |
 | 30 x 5 x 10, three alternating runs, with the first three changes | 24 | Not within 65 s; 22.9; 24.8 s | 19.1; 20.3; 19.8 s |
 | The same, beside another fleet on the VM's other cores | 16 | Not within 62 s | **Not within 62 s**, also without the first or the third change |
-| 2 x 500 x 2, single runs, with 20 s of provisioning; the fourth change alone | 9 | No leader within 60 s | Ready after 90 s |
+| 2 x 500 x 2, single runs, with 20 s of provisioning; the fourth change alone | 9 | No leader within 60 s | A leader after about 10 s, in two runs. One was ready after 90 s. **In the other, the first rollout starved the group.** |
+| The same, with all five control nodes on one core | 9 | | **No leader within 2 minutes** |
 
-The window alone cut the failed links of 30 sites on 9 cores from 39,622 in 80 s to 908 in the first 35 s, in single runs with 2 and 5 workers. No run separates the gains of the second and third change:
+The run that became ready backed off after every failure, which was then narrowed. The window alone cut the failed links of 30 sites on 9 cores from 39,622 in 80 s to 908 in the first 35 s, in single runs with 2 and 5 workers. No run separates the gains of the second and third change:
 16 cores are too few with or without them, because they barely carry the idle load. [6,000 workers on machines of their own](six-thousand-workers.md) started too.
 
 ### Wrong guesses
@@ -112,4 +113,4 @@ The window alone cut the failed links of 30 sites on 9 cores from 39,622 in 80 s
 
 - An idle router needs 2.6% of a core with 28 peers, almost all of it for wake-ups: a ping on each link each second, and ticks of 50, 100 and 250 ms. That limits the lab, and no real fleet.
 - If every control node was silent, rather than refusing, a node that started meanwhile registers up to 30 s after the group returns. A router's link, which delivers a registry, ends that wait.
-- A control node does not put Raft before its clients' handshakes. 6,300 nodes cost control nodes of 4 cores their leader once, for 5 s.
+- A control node does not put Raft before its clients' handshakes. Before the fourth change, 6,300 nodes cost control nodes of 4 cores their leader once, for 5 s. After it, those of 8 cores kept theirs.

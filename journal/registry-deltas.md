@@ -11,7 +11,7 @@ With 6,000 entries and 200 workers, a change each second raised the p99 first to
 | --- | --- | --- |
 | Encode once, outside the lock | 444 kB for each worker from each router, and 4.8 ms at the router | Kept for workers of 4536d6f7. Each still decodes one copy for each router. |
 | **Deltas** | 170 bytes, and 3.5 ms at the router if it must compare every entry | Chosen, also from control nodes to routers and origins |
-| Only the local site and the remote relay groups | A quarter of the entries (calculated) | Not built. The relay admits any registered node, and searches all workers for a version that the origins have lost. |
+| Only the local site and the remote relay groups | A quarter of the entries (calculated) | [Built later](#a-view-for-each-site). The objections were that the relay admits any registered node, and searches all workers for a version that the origins have lost. |
 | One registry on a worker, with deltas from any router | | Wrong. Routers skip different changes, and a delta from 5 to 7 omits an entry that changed at 6 and changed back. Each link has its own base, and links at the same state share it. |
 
 The first two rows are `go test ./internal/router/statefeed -run '^$' -bench Publish`.
@@ -51,10 +51,23 @@ The rise fell from 1.7-5.9 s to 32-52 ms for drains and 69-119 ms for additions 
   The leader scanned the registry at each Raft tick. `controlapi.MemberCache` now compares pointers, which deltas preserve.
 - **That log index 0 names no registry.** An empty control node had recorded one under it, and sent a delta to a router that had none. Two existing tests found that.
 
+## A view for each site
+
+The third option was then built. Only an origin searches all workers, and a worker's topology depends only on the first 48 workers of each other site, by rank. So a worker gets those, its own site, the control nodes and the origins:
+1,610 of 6,307 entries. A smaller view would need a field for each site's size, which 4536d6f7 ignores. Every source applies the same selection, because links share the base of their deltas.
+
+A profile of real workers also showed that each router's copy of a state counted as a revision, so that ten routers caused ten reconciliations. A worker now decodes equal bytes once.
+
+The default benchmark, with phases of 12 s, ran three times alternately on 30 cores. It measures both changes together.
+
+| Binary | No change | A drain or undrain each second | An addition or removal each second |
+| --- | --- | --- | --- |
+| 7cf20d5c | 58, 57, 58 | 89, 92, 97 | 156, 176, 194 |
+| fb5f196a | 57, 58, 56 | 83, 80, 84 | 136, 142, 156 |
+
+The rise fell from 31-39 to **22-28 ms** for drains, and from 98-136 to **78-100 ms** for additions and removals. Both still miss the target. With [a site's routers on machines of their own](six-thousand-workers.md), drains caused no rise above the noise.
+
 ## What remains
 
-No step holds the dispatch lock for an encoding. Profiles show about 10 ms for each change on a router, mostly for its epoch record, and 13 ms on a control node, which copies and compares the registry.
-A worker needs under 1 ms for a drain, and 7 ms for a change of the membership, from which it rebuilds the relay's topology. On shared cores these add up at one instant, which probably explains the rise;
-a fleet with a machine for each node was not measured. The next steps are to rank only the site that changed, and to copy only the edited entries in `editRegistry`.
-
-A worker also gets the whole registry from each router when their link opens.
+The guess that the topology's rebuilding made most of the rise for additions and removals was wrong: three in four no longer cause one. A removal also revokes a certificate, for which each of the 200 workers writes four files
+to the one disk. That is the next suspect, and is untested. A router still needs about 10 ms for each change, mostly for its epoch record, and a control node 13 ms.

@@ -110,4 +110,6 @@ requests through one tunnel, which also made every fetch of `rollout timeline` t
 - Each attempt that reached a worker renews the request's budget, and only the fourth failure ends it. `TestRequestOnStarvedWorkersEndsWithAnError` gets its error after 36 s. A worker that sends heartbeats but no token keeps a request for
   `first_token_timeout`, 10 minutes. Promise 5 names no time; 30 s is the checker's limit.
 
-**A rollout of 20 s instead of 8 on 30 x 3 x 1.** Not reproduced. An early activation that fails adds 10 s, as above, which fits.
+**A rollout of 20 s instead of 8 on 30 x 3 x 1.** Still not diagnosed. With the same load on 8 cores of a quiet VM, in three alternating runs, 4536d6f7 took 7.7, 7.3 and 7.6 s, so the size alone does not cause it.
+**fb5f196a took 12.4, 19.5 and 12.3 s.** The old runs had `serve_unconfirmed_swaps`, which no longer exists, so the new ones wait for a reference's load of 6 s. The slow run's further 7 s are unexplained, because its logs were not kept.
+An early activation that fails would fit.
