@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,17 @@ func (h *Holder) getExtensionLength() time.Duration {
 		return 0
 	}
 	return min(h.desired.GetTtlLimit().GetTtl().AsDuration(), witness.MaxExtension)
+}
+
+// shortenExtensions applies a lowered TTL limit to the current extension and to the open rounds.
+// The leader lowers the limit once its own longer grants have expired, and does not know the extensions.
+func (h *Holder) shortenExtensions() {
+	limit, extended := h.desired.GetTtlLimit().GetTtl().AsDuration(), &h.lease.extended
+	if limit == 0 {
+		return
+	}
+	extended.expiry.Duration, extended.previousExpiry.Duration = min(extended.expiry.Duration, limit), min(extended.previousExpiry.Duration, limit)
+	maps.DeleteFunc(h.peers.rounds, func(_ uint64, round *witness.Round) bool { return round.GetExtension().Duration > limit })
 }
 
 // needsExtension is false in a healthy fleet and through an election, because each promise delays the next early activation.

@@ -412,3 +412,22 @@ func TestWitnessesThatAnswerDifferentPollsMakeAWitnessReady(t *testing.T) {
 	}
 	require.True(t, router.GetStatus(f.readClock()).GetIsVoting())
 }
+
+func TestLoweredTTLLimitShortensTheExtension(t *testing.T) {
+	f := newFleet(t, 3)
+	f.hasControl = false
+	f.runFor(20 * time.Second)
+	router := f.getRouter("s0-b")
+	require.Greater(t, router.GetLease().GetRemaining(f.readClock()), 4*time.Second)
+
+	f.state.LogIndex++
+	f.state.TtlLimit = &controlv1.TtlLimit{Ttl: durationpb.New(2 * time.Second), LogIndex: f.state.GetLogIndex()}
+	response := newResponse(router.NewRequest(f.readClock(), nil), proto.CloneOf(f.state), 0, 0)
+	response.Grant, response.Incarnation = nil, router.incarnation
+	router.HandleResponse(f.readClock(), response)
+	require.Equal(t, f.state.GetLogIndex(), router.GetDesiredState().GetLogIndex())
+	require.LessOrEqual(t, router.GetLease().GetRemaining(f.readClock()), 2*time.Second)
+
+	f.runFor(time.Second)
+	require.True(t, router.GetLease().HasExtension(f.readClock()))
+}

@@ -272,6 +272,7 @@ func (h *Holder) HandleDesiredState(desired *controlv1.DesiredState) {
 	}
 	previous := h.desired
 	h.desired, h.divergence = controlapi.MergeDesiredState(h.desired, desired), nil
+	h.shortenExtensions()
 	if registry := h.desired.GetRegistry(); registry != previous.GetRegistry() {
 		h.readRegistry(registry)
 	}

@@ -95,6 +95,7 @@ A bug that is not fixed has a test that is [expected to fail](../../docs/testing
 | [B880](B880-later-command-undoes-a-sites-changes.md) | One command in a recovery undoes the lost log's changes to its whole site | fixed |
 | [B881](B881-slow-witnesses-answer-different-rounds.md) | Slow witnesses answer different rounds, so none has a quorum | fixed |
 | [B882](B882-recovery-misses-a-worker-that-backs-off.md) | A recovery misses an unregistered worker that backs off | fixed |
+| [B800](B800-extension-outlasts-a-lowered-ttl.md) | An extension outlasts a lowered TTL | fixed |
 
 ## Access
 
