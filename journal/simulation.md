@@ -79,3 +79,11 @@ A second search covered seeds 1 to 56,500, at 398c0c2 and from seed 12,501 at 71
 the last row again, and passes at 716e504. A seed takes about 0.12 s of CPU.
 
 With the narrower exemptions, all 100,000 seeds passed at 0f6f405, in 28 minutes on 8 cores.
+
+## With weighted witnesses and whole registries
+
+Seeds ran in batches of 2,500, each of which stops at its first failure. At 911b4c0c, seeds 1 to 32,500 found [B800](bugs/B800-extension-outlasts-a-lowered-ttl.md).
+At 63a49fcc, which fixes it, that batch and seeds 30,001 to 90,000 passed, except for the batch from 35,001.
+
+**Seed 35030 fails the liveness check, and is not diagnosed.** The control group is founded again from its first data, and the routers refuse it, as they must. The run ends without a
+recovery, so nothing serves. Either the simulated operator misses an override, or the group does not ask for one. The seed also fails at 911b4c0c.
